@@ -275,7 +275,7 @@ _add("9 what is claimed bars its lane", "what_a_lying_survivor_has_claimed_bars_
 _add("9 false predecessors are kept", "false_predecessors_cost_bounded_memory",
      "salvaging:Salvaging.expect", "self._given_up_at.pop((lane, order), None)", "pass")
 _add("3 each lane must move by itself", "a_slow_member_is_waited_for_while_urgent_files_fill_its_link",
-     _BACKLOGS + "_measure", "first.is_loaded", "False")
+     _BACKLOGS + "_measure", "peer.standing.is_fetching", "False")
 _add("8 a full disk waits for no reader", "a_full_disk_keeps_what_it_has_fetched_for_a_prompt_reader",
      _FORGETTING + "_last_read", "readers.slowest_prompt()", "readers.log.last")
 _add("5 an answer may be of any length", "a_liar_that_serves_slowly_is_not_the_source_for_long",
@@ -402,14 +402,13 @@ _RECEIPTS, _KEEPING = "reading.receipts:Receipts.", "reading.receipts:Keeping."
 _add("a batch names no process", "a_command_is_new_though_an_honest_set_has_it_when_it_first_answers",
      "reading.meetings:Meetings.heard_of", "", "return set()")
 _add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_its_origin",
-     "reading.meetings:Meetings.unmet", "", "return ()")
-_add("no absent process is passed on",
-     "a_command_is_new_to_members_that_are_cut_off_from_all_when_its_origin_starts",
-     "reading.meetings:Meetings.unmet", "now.names_but(context.connected())", "()")
+     "reading.meetings:Meetings.heard_of", ", *each.met", ",")
+_add("3 each origin judges a shared link alone", "a_slow_link_that_many_origins_share_loses_nothing",
+     _BACKLOGS + "_measure", "peer.standing.is_fetching", "False")
 _add("a start waits for no witness", "a_command_is_new_though_its_witnesses_answer_after_it_has_come",
      _RECEIPTS + "_has_waited", "", "return True")
 _add("a command needs no receipt", "a_command_waits_until_a_quorum_has_its_receipt",
-     _RECEIPTS + "is_saved", "epoch.is_quorum(", "True or (")
+     _RECEIPTS + "is_saved", "context.is_saved_by(", "True or (")
 _add("receipts are not handed back", "a_command_that_a_lost_run_has_had_is_not_new",
      _RECEIPTS + "_take_in", "", "return False")
 _add("any quorum of witnesses will do", "a_command_is_not_new_while_all_that_have_its_receipt_are_unheard",
@@ -430,6 +429,20 @@ _add("a receipt shows no lost run", "a_position_that_was_restored_with_its_folde
      _RECEIPTS + "on_kept", "self._on_lost_run()", "pass")
 _add("a restored position is trusted", "a_position_that_was_restored_with_its_folder_repeats_no_command",
      "reading.readers:Readers.doubt_positions", "", "return")
-_add("4 it votes before a quorum has saved that", "an_image_does_not_help_a_liar_to_split_a_large_group",
+_add("4 it votes before a quorum has saved that", "a_vote_waits_until_a_quorum_has_saved_it",
      _VOTING + "is_saved", "", "return True")
+_add("4 no vote is saved", "an_image_does_not_help_a_liar_to_split_a_large_group",
+     _VOTING + "is_saved", "", "return True", "votes.ballots:intend", "", "return")
+_add("4 a saved vote may have a rival", "two_copies_do_not_help_a_liar_to_split_a_large_group",
+     _VOTING + "on_noted", ", *noted.rivals", "")
+_add("4 a peer intends any number of batches", "a_liar_fills_one_instance_with_intents",
+     "votes.instance:Instance.batches_of", "voter == rank", "False")
+_add("1 a crash loop uses up the streams", "a_crash_loop_leaves_streams_for_alarms",
+     _LISTING + "pause_for_own", "", "return 0")
+_add("2 a forgotten stream is waited for", "a_start_whose_stream_is_paced_gets_its_turn",
+     _LISTING + "_pace", "origin in waiting.listers and waiting.order >", "waiting.order >=")
+_add("2 hearsay crowds out the running stream", "a_start_whose_stream_is_paced_gets_its_turn",
+     _LISTING + "on_listed", "each is not waiting", "True")
+_add("1 a blank folder ends a stream at once", "a_feigned_blank_folder_has_no_broadcast_refused",
+     _OPENING + "_has_ended", "is_overtaken and ", "False and ")
 # fmt: on

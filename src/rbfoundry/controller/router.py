@@ -138,10 +138,10 @@ class Router:
         unsure = (one for one in certificates if not self._has_sure_link(one, key))
         if (certificate := next(unsure, None)) is None:
             return False
-        name, states = channel.peer, self._machine.health().members
-        up = mask(at for at, member in enumerate(certificate.names) if states.get(member) == "up")
+        level = self._machine.level_peers()
+        up = mask(at for at, name in enumerate(certificate.names) if name in level)
         neighbours = certificate.network.neighbours(certificate.index[self._keys.public])
-        return states.get(name) not in ("up", "liar") and certificate.adversary.is_honest_set(up & neighbours)
+        return channel.peer not in level and certificate.adversary.is_honest_set(up & neighbours)
 
     async def _economize(self, key: bytes, now: float) -> None:
         """Move to a cheaper route if there is one, or off a link that the group no longer has.

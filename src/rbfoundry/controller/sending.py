@@ -10,6 +10,7 @@ from rbfoundry.controller.effects import Effects
 from rbfoundry.controller.node.messages import Confirmed, Unconfirmed, Verdict
 from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.signing import HELD_UP, Turn
+from rbfoundry.controller.streams.wire import MAX_COUNT
 from rbfoundry.core.errors import InputError
 
 OUTRANKS = "its writer has since made a broadcast that it would now outrank: send it again if it still holds"
@@ -60,6 +61,12 @@ class Sending:
         self._parked: dict[Turn | None, Broadcast] = {}  # ordinary ones above a gap, as a lane's tickets rise
         self._last_urgent = 0
         self._on_confirmed: defaultdict[str, list[Callable[[Verdict], object]]] = defaultdict(list)
+        machine.signing.first_held_back = self._first_ticket
+
+    def _first_ticket(self) -> int:
+        firsts = (next(iter(lane), None) for lane in self._waiting)
+        gaps = (gap.next for gap in self._gaps if gap.next < gap.end)
+        return min([*(turn.ticket for turn in (*firsts, *self._parked) if turn), *gaps], default=MAX_COUNT)
 
     def has_room(self, urgent: bool) -> bool:
         return not self._waiting[urgent] and self._machine.has_room(urgent)

@@ -6,9 +6,9 @@ A case asserts that its scenario has come about, and whatever it demands beyond 
 from importlib import import_module
 
 _SUBJECTS = (
-    *("catching_up", "changing", "confirming", "floods", "forcing"),
+    *("catching_up", "changing", "confirming", "crash_loops", "floods", "forcing"),
     *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed", "shares"),
-    *("receipts", "salvaging", "slow_members", "starts", "withholding"),
+    *("receipts", "salvaging", "saved_votes", "slow_members", "starts", "withholding"),
 )
 CASES = {
     name: case

@@ -11,7 +11,7 @@ from testbed.streams.cases.stage import (
     listed_stream,
     set_moods,
 )
-from testbed.streams.designs import BRACHA, Design, mixed
+from testbed.streams.designs import BRACHA
 from testbed.streams.liar import payload_of
 from testbed.streams.tap import is_data, is_vote
 from testbed.streams.world import World
@@ -379,30 +379,3 @@ def an_emptied_member_votes_in_new_streams_beside_a_silent_liar():
     call = world.send("a", confirm=True, wait=1)
     assert world.who_has(call.payload) == "abcde" and is_confirmed(world, call)
     world.rest()
-
-
-def an_image_does_not_help_a_liar_to_split_a_large_group():
-    """Two faults under byzantine:1,crash:1. Only b and c have the first votes of a."""
-    world = World()
-    world.design = Design(8, ("byzantine:1,crash:1",), (mixed(8, 1, 1),))
-    world.certify("abcdefgh")
-    liar = world.corrupt("h")
-    world.rest()
-    set_moods(world, lies.idle)
-    stream = listed_stream(world, liar)
-    image, opening, closing = world["a"].backup(), liar.forge(stream), liar.forge(stream)
-    world.split("abcdeh", "bcdefgh")
-    world.drop(lambda sender, receiver, message: sender in "abc" and receiver in "defg" and is_data(message))
-    liar.vote("d", opening, INIT)
-    all_vote(world, opening, "abc", "abc", "abc")
-    liar.say("abcd", wire.Noted(opening.digest))
-    world.run(1)
-    assert {*"bc"} <= {*world.who_has(payload_of(opening))}
-    world.split("bch", "adefgh")
-    world.drop(None)
-    world.restore("a", image)
-    world.run(1)
-    all_vote(world, closing, "aefg", "aefg", "aefg")
-    liar.say("aefg", wire.Noted(closing.digest))
-    world.run(1)
-    assert not world.who_has(payload_of(closing))

@@ -184,3 +184,13 @@ def a_full_disk_keeps_what_it_has_fetched_for_a_prompt_reader():
         events += reader.read()
     assert [getattr(event, "payload", None) for event in events] == [call.payload for call in calls]
     assert world["c"].machine.history.kept < 2 * SHARE
+
+
+def a_slow_link_that_many_origins_share_loses_nothing():
+    """Each of them gets a part of it that would be too slow to count as progress."""
+    world = World.running("crash-3", share=8 * SHARE, limits=CRAMPED["limits"])
+    world.slow_down("ab", "c", 1500)
+    calls = [world.send(origin, 2 * SHARE) for _ in range(12) for origin in "ab"]
+    world.run(30 * A_WHILE)
+    world.mend()
+    _has_all(world, calls)

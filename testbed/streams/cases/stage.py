@@ -94,3 +94,10 @@ def send_command(world, origin="a", wait=1):
 def kinds(reader, call):
     """Of the events in which the reader has had the broadcast."""
     return [event.kind for event in reader.facts.events if event.payload == call.payload]
+
+
+def feign_a_blank_folder(world, liar):
+    """On the connections that it has, so that nothing else changes."""
+    bundles = ((1, world.files.bundle.digest),)
+    liar.say(world.roster, wire.Standing(1, 1, bundles, started=True, blank=b"feigned".ljust(16)))
+    world.run(1)

@@ -37,7 +37,7 @@ def may_split(record, payload):
     epochs = [terms for terms in record.certificates.values() if record.lies[payload][0] in terms.roster]
     if record.excuse(Excuse.BEYOND_THE_MODEL, any(terms.number in record.broken for terms in epochs)):
         return True
-    unsaved = [terms for terms in epochs if record.twins or not terms.faults.has_a_member_to_spare]
+    unsaved = [terms for terms in epochs if not terms.faults.has_a_member_to_spare]
     is_too_many = payload in record.second_votes and not all(terms.faults.allow(liars) for terms in unsaved)
     return record.excuse(Excuse.IMAGE_VOTES_TWICE, is_too_many)
 

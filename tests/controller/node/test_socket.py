@@ -171,7 +171,7 @@ async def test_an_event_that_expires_while_it_waits_for_its_reader_comes_as_expi
         await take(following := pair.client.follow(0), 1)
         await to_thread(pair.client.send, b"PULSE", expires_in=1000)
         await to_thread(pair.client.send, b"close", expires_in=0.5, confirm=True)
-        await until(lambda: time.time() > pair.events[b"close"].expires)
+        await until(lambda: b"close" in pair.events and time.time() > pair.events[b"close"].expires)
         assert [type(event) for event in await take(following, 2)] == [Expired] * 2
         raw = await take(replies(connect(pair, {"request": "follow"})), 3)
         assert [reply["event"] for reply in raw] == ["replayed", "expired", "expired"]

@@ -27,8 +27,8 @@ ROW = ORDER.id, True
 MESSAGES = [
     wire.Vote(1, BATCH.header, b"tag", BATCH.body),
     wire.Vote(1, BATCH.digest),
-    wire.Intent(BATCH.header, b"tag"),
-    wire.Noted(HASH),
+    wire.Intent(BATCH.header, 1, b"tag"),
+    wire.Noted(HASH, 1, [(HASH, 2)]),
     wire.Again(*ROW, 1, 2),
     wire.Certified(b"certificate"),
     wire.Standing(2, 1, ((2, HASH),), b"blank", True, 5, b"process"),

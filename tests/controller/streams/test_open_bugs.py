@@ -1,14 +1,13 @@
 """Open bugs of the machine, which docs/known-issues.md lists. Each case passes without its trigger."""
 
-from unittest.mock import patch
-
-from rbfoundry.controller.streams import listing, wire
+from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
     CRAMPED,
     INIT,
     SHARE,
+    feign_a_blank_folder,
     is_confirmed,
     listed_stream,
     set_moods,
@@ -24,19 +23,6 @@ def state_of(world, label):
     return world[label].health().states[label[0]]
 
 
-def feign_a_blank_folder(world, liar):
-    """On the connections that it has, so that nothing else changes."""
-    bundles = ((1, world.files.bundle.digest),)
-    liar.say(world.roster, wire.Standing(1, 1, bundles, started=True, blank=b"feigned".ljust(16)))
-    world.run(1)
-
-
-def restart_often(world, label, times):
-    for _ in range(times):
-        world.restart(label)
-        world.run(1.1)
-
-
 @with_control("half-down-site-stalls")
 def test_the_last_member_of_a_site_is_heard_beside_one_more_fault(trigger):
     """The model allows a Byzantine member beside the outage of the whole site of a, b and c."""
@@ -46,42 +32,6 @@ def test_the_last_member_of_a_site_is_heard_beside_one_more_fault(trigger):
     alarm, other = world.send("a", urgent=True), world.send("l", urgent=True, wait=LONG)
     assert alarm.id and {*"aefghijkl"} <= {*world.who_has(other.payload)}
     demand({*"aefghijkl"} <= {*world.who_has(alarm.payload)}, "the alarm of a does not reach its peers")
-
-
-@with_control("crash-loop-then-reset")
-def test_a_reset_after_a_crash_loop_does_not_stop_a_member_from_sending(trigger):
-    """The allowance is scaled, so that 10 starts stand for 275."""
-    with patch.object(listing, "BURST", 4):
-        world = World.running("liar-4")
-        restart_often(world, "a", 10)
-        alarm = world.send("a", urgent=True, wait=0.1)
-        if trigger:
-            world.network.reset(lambda pipe: pipe.sender is world["a"])
-        world.run(LONG)
-    assert world["a"].reach == {*"bcd"}
-    demand(alarm.id, "the alarm is never accepted")
-
-
-@with_control("crash-loop-then-reset")
-def test_the_empty_streams_of_a_long_crash_loop_do_not_crowd_out_the_running_one(trigger):
-    """The limits are scaled, so that 20 starts stand for 1,400."""
-    with patch.multiple(listing, BURST=4, MOST_HEARSAY=8 if trigger else 32):
-        world = World.running("liar-4")
-        restart_often(world, "a", 20)
-        alarm = world.send("a", urgent=True, wait=LONG)
-    assert world["a"].reach == {*"bcd"}
-    demand(alarm.id, "the alarm is never accepted")
-
-
-@with_control("restarts-delay-alarms")
-def test_an_alarm_does_not_wait_after_many_restarts(trigger):
-    """The allowance is scaled, so that 10 starts stand for 300."""
-    with patch.object(listing, "BURST", 8):
-        world = World.running("liar-4")
-        restart_often(world, "a", 10 if trigger else 3)
-        assert len(world["a"].links) == 3
-        alarm = world.send("a", urgent=True, wait=world.limits.timing.heartbeat)
-    demand(alarm.id, "the alarm waits, though every peer is up")
 
 
 @with_control("emptied-member-never-recovers")
@@ -114,22 +64,6 @@ def test_two_liars_do_not_make_a_running_origin_wait_for_an_attestation(trigger)
     alarm = world.send("a", urgent=True, wait=LONG)
     assert world.who_has(alarm.payload) == "abcdef"
     demand(is_confirmed(world, alarm), "every correct member has the alarm, and it is not confirmed")
-
-
-@with_control("feigned-blank-refuses-lines")
-def test_a_liar_cannot_have_the_waiting_broadcasts_of_a_correct_origin_refused(trigger):
-    world = World.running("liar-4", liars="d", share=SHARE)
-    world.send("a", wait=1)
-    world.slow_down("a", "bcd", 3 * SHARE)
-    settings = [world.send("a", SHARE // 8) for _ in range(30)]
-    alarm = world.send("a", urgent=True, wait=0.2)
-    assert alarm.id and not settings[-1].id
-    if trigger:
-        feign_a_blank_folder(world, world["d"])
-    world.run(LONG)
-    refused = [call for call in settings if call.refused_at <= world.now]
-    assert all(call.id or call in refused for call in settings)
-    demand(not refused, f"{len(refused)} settings are refused")
 
 
 @with_control("wait-for-a-new-start-is-hidden")

@@ -28,7 +28,8 @@ def test_a_lone_alarm_costs_its_votes_and_counts_that_ride_on_heartbeats(name, c
     assert sum(world[label].machine.health().messages_sent for label in world.roster) == messages
     waits_for_counts = name.startswith("uniform")  # by rule 6, so they leave at once
     statuses = confirm * (n - 1) + n * (n - 1) * (ceil(seconds / 3) + waits_for_counts)
-    intents = 2 * n * (n - 1) * (name == "mixed-9")  # with their answers, where a member is to spare
+    votes = sum(len({kind for kind, *_ in world.tap.cast[label]}) for label in world.roster)
+    intents = 2 * votes * (n - 1) * (name == "mixed-9")  # with their answers, where a member is to spare
     assert world.frames.total() - frames <= messages + statuses + intents
     assert world.bytes.total() - size <= 190 * messages + 100 * n * (n - 1) + 130 * intents
     assert all(len(world.got(label)) == 1 for label in world.roster)

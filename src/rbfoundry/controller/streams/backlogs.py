@@ -45,16 +45,13 @@ class _Follower:
     returns_by: float = -math.inf  # if its connection has only been reset
     passed: int = 0  # the origin's `_signed`, less the weight that this peer lacks
     excused: int = 0  # how much of its lag came about while the origin did not wait for it
-    is_loaded: bool = False  # it lacks enough to keep its link busy
 
 
 class Backlogs:
-    """Those of the urgent lane, or of the ordinary one, whose bodies wait for those of `urgent`."""
+    """Those of one lane."""
 
-    def __init__(
-        self, context: Context, history: History, room: int, urgent: "Backlogs | None" = None
-    ) -> None:
-        self._context, self._history, self._room, self._urgent = context, history, room, urgent
+    def __init__(self, context: Context, history: History, room: int) -> None:
+        self._context, self._history, self._room = context, history, room
         self._followers: dict[Peer, _Follower] = {}
         self._signed = 0  # the weight of all that this process has signed
         self._allowed = 0  # how much of that is no backlog for the slowest peer in step
@@ -135,13 +132,11 @@ class Backlogs:
             else:
                 lag += at.kept * (at.held - count) // (at.held - at.low)
         counts = [each.count_of(peer) for each in lacking]
-        if counts != follower.counts or not lacking:
+        # All lanes and origins share the peer's link, so bytes of any body that it lacks are progress.
+        if counts != follower.counts or not lacking or (peer.standing and peer.standing.is_fetching):
             weights = (weight_of(self._history.held(each, _next_slot(each, peer)).header) for each in lacking)
             weight = max(weights, default=0)
             follower.moves_by = context.now + context.timing.overdue + weight / SLOWEST_PEER
-            follower.is_loaded = weight > context.limits.piece_bytes or 4 * lag > self._room
-        if self._urgent and (first := self._urgent._followers.get(peer)) and first.is_loaded:
-            follower.moves_by = max(follower.moves_by, first.moves_by)
         follower.counts, follower.passed, follower.returns_by = counts, self._signed - lag, math.inf
 
     def _step_of(self, slot: int) -> int:

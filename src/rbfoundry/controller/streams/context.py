@@ -95,6 +95,11 @@ class Context:
     def hears_a_quorum(self) -> bool:
         return self.entered.is_quorum(self.entered.mask(peer for peer in self.connected() if peer.answered))
 
+    def is_saved_by(self, epoch: Epoch, peers: Iterable[Peer]) -> bool:
+        """Earlier releases count as having saved, so that an upgrade need not stop the group."""
+        earlier = (peer for peer in epoch.bits if peer.saves_nothing)
+        return epoch.is_quorum(epoch.mask({self.me, *peers, *earlier}))
+
     def takes_in(self, stream: StreamState) -> bool:
         """A removed member vouches for nothing in later epochs."""
         return stream.epoch <= self.chain.last_with(self.me.key).number

@@ -47,7 +47,8 @@ class Listing:
         hearsay = self._hearsay.setdefault((peer, stream.name), {})
         hearsay[stream] = None
         if len(hearsay) > MOST_HEARSAY:
-            self._unsay(peer, next(iter(hearsay)))
+            waiting = self._paced[peer][0] if peer in self._paced else None
+            self._unsay(peer, next(each for each in hearsay if each is not waiting))
         self.consider(stream)
         if not stream.listed and peer.name == stream.name:
             self._take_word(peer, stream)
@@ -77,13 +78,36 @@ class Listing:
         allowance = min(allowance + (context.now - since) / SECONDS_PER_STREAM, max(BURST, price))
         if allowance < price:
             context.alarm_once(f"{origin.name} opens streams too often: its key may be in use twice")
-            highest = max(self._paced.get(origin, (stream,))[0], stream, key=lambda each: each.order)
+            waiting = self._paced.get(origin, (stream,))[0]
+            highest = waiting if origin in waiting.listers and waiting.order > stream.order else stream
             self._paced[origin] = highest, context.now + (price + 0.001 - allowance) * SECONDS_PER_STREAM
             return
         self._allowances[origin] = allowance - price, context.now
         self.first_hand[tally] += 1
         stream.first_hand = True
         self.add(stream)
+
+    def _own_price(self) -> float:
+        """In seconds, at this member's peers."""
+        context = self._context
+        rows = context.lanes[context.me.name][0].rows
+        streams = sum(order.epoch == context.chain.latest.number for order in rows)
+        return SECONDS_PER_STREAM * (1 << streams // SLOWING_STREAMS)
+
+    def _own_debt(self) -> float:
+        """The seconds until the peers' allowances are full again. If the clock has jumped, it is unknown."""
+        debt = self._context.folder.paid_until - self._context.world.time_ns() / 1e9
+        return debt if 0 < debt <= BURST * SECONDS_PER_STREAM else 0
+
+    def charge_own(self) -> None:
+        debt = min(self._own_debt() + self._own_price(), BURST * SECONDS_PER_STREAM - 1)
+        self._context.folder.paid_until = self._context.world.time_ns() / 1e9 + debt
+
+    def pause_for_own(self) -> float:
+        """How long a start with nothing to send waits, so that half of its allowance is left for alarms."""
+        context, price = self._context, self._own_price()
+        excess = self._own_debt() + price - BURST * SECONDS_PER_STREAM / 2
+        return min(max(excess, 0), price) if context.epochs[context.chain.latest.number].has_liars else 0
 
     def advance(self) -> None:
         context = self._context

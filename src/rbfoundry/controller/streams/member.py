@@ -130,6 +130,14 @@ class Machine(Rules):
             facts_of(self, self._verdict, self._syncing.since if self._syncing else math.inf)
         )
 
+    def level_peers(self) -> set[str]:
+        """The names of those that are up. If all restart none is, so a start takes those that answer it."""
+        context, stream = self.context, self.opening.stream
+        if self.recovering.has_started:
+            return {name for name, state in self.health().members.items() if state in ("up", "liar")}
+        peers = context.listers(stream) if stream else context.answered()
+        return {peer.name for peer in peers if peer.link}
+
     # The operator.
 
     def reconfigure(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained] = ()) -> None:

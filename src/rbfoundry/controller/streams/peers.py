@@ -55,6 +55,11 @@ class Peer:
         self.refused = False
         self.votes_sent = self.votes_received = 0  # since the start, repeats included
 
+    @property
+    def saves_nothing(self) -> bool:
+        """Whether it runs a release that keeps no intents or receipts for its peers."""
+        return self.standing is not None and not self.standing.saves_for_peers
+
 
 class Link:
     def __init__(self, peer: Peer, known: int, busy: dict["Link", None]) -> None:

@@ -50,6 +50,7 @@ class Folder(msgspec.Struct):
     secrets: dict[bytes, bytes] = {}  # with which each of its keys has tagged its votes
     met: dict[str, bytes] = {}  # the id of the latest process that it has met of each name, its own too
     starts: dict[bytes, int] = {}  # the log's number for each of its own latest processes
+    paid_until: float = 0  # the Unix time by which its peers will have made up for the streams that it opened
 
     @property
     def votes_since(self) -> int:
@@ -101,7 +102,8 @@ class SavedInstance(NamedTuple):
     candidates: list[tuple[Header, dict[int, bytes]]]  # each with the votes for it, and their tags
     cast: list[tuple[bytes, int, int]]  # this member's votes: the digest, the type and the receiving ranks
     recalled: list[bytes]  # the digests of votes that it had forgotten
-    intents: tuple[tuple[bytes, int, bytes], ...] = ()  # the digest, the rank and the tag of each
+    unused: tuple[object, ...] = ()  # Release 0.9.0 kept intents without their types.
+    intents: tuple[tuple[bytes, int, int, bytes], ...] = ()  # the digest, rank, type and tag of each
 
 
 class Owed(NamedTuple):

@@ -117,7 +117,7 @@ class Rules:
             self.readers.doubt_positions()
 
     def _restate(self) -> None:
-        self.statuses.restate(self.recovering.is_up, self.past.is_admitted, self.meetings.unmet())
+        self.statuses.restate(self.recovering.is_up, self.past.is_admitted, self.pulling.is_fetching)
 
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)
@@ -173,7 +173,7 @@ class Rules:
                 is_first, peer.standing, context.must_review = peer.standing is None, message, True
                 if is_first:
                     self.voting.on_first_standing(link)
-                    if message.keeps_receipts:
+                    if message.saves_for_peers:
                         self.keeping.hand_back(link)
                 link.wake()
             case wire.HasDrained(key, number, signature):
@@ -189,8 +189,8 @@ class Rules:
                     self._dispatch_for_row(link, row, message)
             case wire.Intent():
                 self.voting.on_intent(link, message)
-            case wire.Noted(digest):
-                self.voting.on_noted(peer, digest)
+            case wire.Noted():
+                self.voting.on_noted(peer, message)
             case wire.Piece():
                 self.pulling.on_piece(peer, message)
             case wire.Ping(nonce):
@@ -319,9 +319,10 @@ class Rules:
             self.receipts.advance(is_reviewed, self.past.is_admitted)
             self.changing.drain()
             self.signing.advance()
+            context.must_review |= self.opening.is_put_off and not self.signing.is_overtaken
             if not context.dirty and not context.must_review:
                 break
-        if self.recovering.advance():
+        if self.recovering.advance() or beats:
             self._restate()
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
@@ -392,7 +393,7 @@ class Rules:
         self.archive.review(context.chain)
         self.review_epochs()
         self.meetings.review()
-        if opening.review(self.signing.has_waiting):
+        if opening.review(self.signing.has_waiting, self.signing.is_overtaken):
             for link in context.links:
                 self.meetings.tell(link, opening.stream)
         self.confirming.is_attested = opening.is_attested

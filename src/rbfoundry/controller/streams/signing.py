@@ -82,13 +82,13 @@ class Signing:
         self._context, self._history, self._opening, self._confirming = context, history, opening, confirming
         self._room = min(context.limits.window_bytes, context.share // 4)  # for each lane's backlog
         self._log, self._meetings, self._past = log, meetings, past
-        urgent = Backlogs(context, history, self._room)
-        self._queues = [_Queue(Backlogs(context, history, self._room, urgent)), _Queue(urgent)]
+        self._queues = [_Queue(Backlogs(context, history, self._room)) for _ in range(2)]
         self._tickets = 0  # the highest that has been given out
         self._last_urgent = self._last_alarm = 0
         self._holding_since = math.inf
         self._signed = 0  # the highest that has been signed
         self._overtaken = 0  # the same in an earlier stream
+        self.first_held_back: Callable[[], int] = lambda: MAX_COUNT  # the lowest ticket that waits for room
 
     @property
     def has_waiting(self) -> bool:
@@ -99,6 +99,12 @@ class Signing:
         if not (ordinary.waiting or urgent.waiting):
             return False
         return self._past.takes_any_quorum or not context.lacks_strong_set(context.connected())
+
+    @property
+    def is_overtaken(self) -> bool:
+        """Whether a broadcast waits that one in the other lane has passed."""
+        firsts = (queue.waiting[0].line.counter for queue in self._queues if queue.waiting)
+        return min(self.first_held_back(), *firsts, MAX_COUNT) < self._signed
 
     @property
     def is_holding(self) -> bool:

@@ -49,7 +49,7 @@ class Statuses:
 
     # What must be told, and when.
 
-    def restate(self, started: bool, is_admitted: bool, met: tuple[bytes, ...]) -> None:
+    def restate(self, started: bool, is_admitted: bool, is_fetching: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask(context.connected())
@@ -62,9 +62,9 @@ class Statuses:
             down,
             folder.met[context.me.name],
             is_admitted,
-            met=met,
-            saves_intents=True,
-            keeps_receipts=True,
+            met=tuple(folder.met[name] for name in now.certificate.names if name in folder.met),
+            saves_for_peers=True,
+            is_fetching=is_fetching,
         )
         if standing != self._standing:
             self._standing = standing

@@ -116,16 +116,19 @@ class Vote(_Message, frozen=True, tag=0):
 
 
 class Intent(_Message, frozen=True, tag=26):
-    """The sender will vote for this batch once a quorum has saved this."""
+    """The sender will cast this vote once a quorum has saved it."""
 
     header: Header
+    type: Small
     tag: Tag
 
 
 class Noted(_Message, frozen=True, tag=27):
-    """Answers an `Intent`, which is on disk, or whose slot is stable."""
+    """That `Intent` is on disk. It counts only if the receiver's folder has all the `rivals` too."""
 
     digest: Hash
+    type: Small
+    rivals: list[tuple[Hash, Small]] = []  # the key's intents for the slot's other batches, with their types
 
 
 class Again(InRow, frozen=True, tag=1):
@@ -155,12 +158,11 @@ class Standing(_Message, frozen=True, tag=3):
     down: Small = 0  # the members to which it has no connection, as a mask over its epoch's roster
     process: Nonce = b""  # random for each start
     is_admitted: bool = True  # a strong set has answered this process, so its counts may confirm
-    unused: bool = False  # Release 0.9.0 would answer it with a message that no longer exists.
-    # The processes of the members that it is connected to, and that lack a connection to another of those.
-    # Also the last that it has met of each member to which it has no connection.
-    met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()
-    saves_intents: bool = False  # Release 0.8.0 does not know them.
-    keeps_receipts: bool = False  # Nor does 0.9.0 know these.
+    asks_testimony: bool = False  # Only release 0.9.0 sets this, and gets no answer.
+    met: Annotated[tuple[Nonce, ...], Meta(max_length=MAX_NODES)] = ()  # the last process of each member
+    saves_batches: bool = False  # The same.
+    saves_for_peers: bool = False  # their intents and receipts. Releases up to 0.9.0 do not.
+    is_fetching: bool = False  # under crash faults: bytes of a body that it lacks have lately arrived
 
 
 class HasDrained(_Message, frozen=True, tag=4):

@@ -41,6 +41,7 @@ class Flow:
         self._acknowledged: list[tuple[_Sent, float]] = []  # at once, with their round trips
         self._acknowledged_at = 0.0
         self._late_since = math.inf  # since when every round trip has been late
+        self._halved_at = -math.inf  # Frames that left before this say nothing of the present window.
 
     @property
     def portion(self) -> int:
@@ -90,11 +91,16 @@ class Flow:
         elif self.window == _LEAST_WINDOW and last.at >= self._late_since + _LASTING:
             # The laden trip stays, or the swings of other links' queue would pass for the time to send.
             self._round_trip, self._late_since = _LONGEST_TRIP, math.inf
-        elif self.window > _LEAST_WINDOW and last.at >= self._late_since + _JITTER:
+        elif self.window > _LEAST_WINDOW and self._is_queued(last, delay - target):
             self.window, self._late_since = self.window // 2, now
+            self._halved_at = now
         else:
             self._late_since = min(self._late_since, now)
         self.window = min(max(self.window, _LEAST_WINDOW), self._most)
+
+    def _is_queued(self, last: _Sent, excess: float) -> bool:
+        """Frames have been late for a while, or a burst has queued behind its own first frames."""
+        return last.at >= self._late_since + _JITTER or (excess >= _TARGET and last.at > self._halved_at)
 
 
 class _Part(NamedTuple):

@@ -52,6 +52,13 @@ class Pulling:
         self._joiners = defaultdict[tuple[Peer, bool], Joiner](Joiner)
         self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
         self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
+        self._fetched_at = -math.inf
+
+    @property
+    def is_fetching(self) -> bool:
+        """Origins wait for such a member. None can see this itself, since all share the member's link."""
+        context = self._context
+        return not context.entered.has_liars and context.now < self._fetched_at + context.timing.overdue
 
     # What arrives.
 
@@ -90,6 +97,8 @@ class Pulling:
     def on_piece(self, peer: Peer, piece: Piece) -> None:
         context = self._context
         header, body = self._joiners[peer, bool(piece.header and piece.header.urgent)].add(piece)
+        if any(gap.source for gap in self._gaps.values()):  # An answer may wait behind any other body.
+            self._fetched_at = context.now
         if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.at.count:
             return
         if gap := self._gaps.get(row):
@@ -117,6 +126,7 @@ class Pulling:
         stop = piece.offset + len(piece.data)
         if slot == gap.credited[0] and (size := min(stop - gap.credited[1], len(piece.data))) > 0:
             gap.credited, gap.served = (slot, stop), gap.served + size
+            self._fetched_at = context.now
             self._skipping.on_bytes(row, peer, stop)
             seconds = size * patience / context.limits.progress_bytes
             seconds *= context.entered.certificate.n if is_push else 1
@@ -172,6 +182,8 @@ class Pulling:
                 pause = context.timing.stall  # as for any source
             gap = self._gaps[row] = _Gap(count, held, context.now + pause)
         self._leave_slow_origin(row, gap)
+        if gap.asked is None and self._cache.at(row, at.count):  # The push has come, and the votes have not.
+            gap.due = min(gap.due, context.now + context.timing.lag)
         has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
         if context.now >= gap.due or (has_moved and gap.source is None):
             if gap.source:

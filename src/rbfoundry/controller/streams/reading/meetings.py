@@ -5,7 +5,7 @@ them. For a stream that is older than the connection, the origin says how many s
 A Byzantine origin may say too few, so what an honest set had passed when it first answered is never new.
 
 So a batch also names the processes that its origin has newly heard of, which nobody can add to an old batch.
-Peers pass on the ids of those that the origin may have no connection to.
+Each status passes on the ids that its sender has met, since the origin may have no connection to them.
 """
 
 from rbfoundry.controller.streams.batches import NamingLine
@@ -65,20 +65,6 @@ class Meetings:
     def is_first(self) -> bool:
         """Whether no process of this member has run before, on the operator's word."""
         return self._log.began_at_first_start and self._log.start == 1
-
-    def unmet(self) -> tuple[bytes, ...]:
-        """The processes that some peer of this member may not know, as it has no connection to them.
-
-        For a member that this one cannot reach either, that is the last that it has met.
-        """
-        context, now = self._context, self._context.entered
-        reach, standings = now.mask(context.connected()), (peer.standing for peer in now.bits if peer.link)
-        away = (
-            context.folder.met[name]
-            for name in now.names_but(context.connected())
-            if name in context.folder.met
-        )
-        return *(each.process for each in standings if each and each.down & reach), *away
 
     def heard_of(self, stream: StreamState) -> set[bytes]:
         """The processes that this member's stream does not name."""

@@ -154,7 +154,7 @@ class Receipts:
         unheard = (
             peer for peer in context.entered.bits if peer not in self._heard and peer is not context.me
         )
-        return context.now >= self._patient_until or all(map(_keeps_none, unheard))
+        return context.now >= self._patient_until or all(peer.saves_nothing for peer in unheard)
 
     # What this process hands over.
 
@@ -167,8 +167,7 @@ class Receipts:
             self._raise(lane, row.place(row.at.count))
             self._write()
         savers = (peer for peer, places in self._saved.items() if places.get(lane, NOWHERE) > place)
-        epoch = context.epochs[max(row.stream.epoch, context.folder.closed)]
-        if epoch.is_quorum(epoch.mask({context.me, *savers, *filter(_keeps_none, epoch.bits)})):
+        if context.is_saved_by(context.epochs[max(row.stream.epoch, context.folder.closed)], savers):
             return True
         self._waiting[row] = None
         return False
@@ -228,8 +227,3 @@ class Receipts:
             self._write()
         elif is_admitted:
             context.wake(self._patient_until)
-
-
-def _keeps_none(peer: Peer) -> bool:
-    """Releases up to 0.9.0 count as having saved a receipt, so that an upgrade need not stop the group."""
-    return peer.standing is not None and not peer.standing.keeps_receipts

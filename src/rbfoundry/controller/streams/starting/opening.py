@@ -88,6 +88,11 @@ class Opening:
         self._open_at = -math.inf  # Two copies of a key outrank each other ever more slowly.
         self._opened_at = self._pause = 0.0
         self._reopenings: Counter[Peer] = Counter()
+        self.is_put_off = False  # It needs a new stream for a blank folder, once no broadcast is overtaken.
+        self._unasked_at = -math.inf  # Until then it opens a stream only for a broadcast.
+        if pause := listing.pause_for_own():
+            self._unasked_at = context.now + pause
+            context.alarm(f"this member keeps restarting, so it waits {pause:.0f} s or for a broadcast")
 
     def on_shown(self, stream: StreamState) -> None:
         """Some peer lists this stream of the member's own name."""
@@ -115,16 +120,23 @@ class Opening:
             context.wake(self._open_at)
         elif self._open_at > -math.inf:
             self._open_at, context.must_review = -math.inf, True
+        if context.now < self._unasked_at:
+            context.wake(self._unasked_at)
+        elif self._unasked_at > -math.inf:
+            self._unasked_at, context.must_review = -math.inf, True
 
     @property
     def is_unheard(self) -> bool:
         """Whether the folder began empty or as a copy, and has yet to catch up with some peer."""
         return bool(self._context.folder.blank) or self._context.folder.is_new
 
-    def review(self, has_waiting: bool) -> bool:
-        """Returns whether the running stream has changed."""
+    def review(self, has_waiting: bool, is_overtaken: bool) -> bool:
+        """Returns whether the running stream has changed.
+
+        `is_overtaken` says that a broadcast waits which only the running stream can take in its order.
+        """
         context, folder, before = self._context, self._context.folder, self.stream
-        last = context.chain.last_with(context.me.key).number
+        last, self.is_put_off = context.chain.last_with(context.me.key).number, False
         home, is_member = context.epochs[min(last, context.entered.number)], context.entered.number <= last
         if not is_member:  # It may never get the protocols of its last epoch, and still be needed before.
             own = [
@@ -138,7 +150,8 @@ class Opening:
         self.must_settle = folder.settled <= self._known_at_start and not self._witnesses.awaited()
         is_unknown = folder.known[0] < home.number or (self.must_settle and folder.known <= past)
         if stream := self.stream:
-            has_ended = self._has_ended(stream) if is_member else not is_unknown or stream.epoch < last
+            is_spent = not is_unknown or stream.epoch < last
+            has_ended = self._has_ended(stream, is_overtaken) if is_member else is_spent
             if has_ended or (self.must_settle and stream.order[:2] <= past):
                 if self.is_listed and stream.order < folder.rival:
                     self._attested_in = 0
@@ -150,7 +163,8 @@ class Opening:
         is_ready = (
             home.bundle and home.number <= folder.agreed and home.is_quorum(home.mask(context.answered()))
         )
-        if self.stream is None and is_needed and is_ready and context.now >= self._open_at:
+        is_due = context.now >= self._open_at and (has_waiting or context.now >= self._unasked_at)
+        if self.stream is None and is_needed and is_ready and is_due:
             self._open(home)
         if self.stream and home.is_quorum(home.mask(context.listers(self.stream))):
             self.is_listed, self.is_wanted = True, False
@@ -176,7 +190,7 @@ class Opening:
             folder.blank, folder.is_new = b"", not read_note(context.store, CONVERTED, bool, False)
             context.recount_all()
 
-    def _has_ended(self, stream: StreamState) -> bool:
+    def _has_ended(self, stream: StreamState, is_overtaken: bool) -> bool:
         folder, now = self._context.folder, self._context.entered
         unnamed = [
             peer
@@ -184,6 +198,8 @@ class Opening:
             if blank not in stream.signed.blanks and self._reopenings[peer] < MOST_REOPENINGS
             if not stream.ranked or self._can_rank_without(peer)
         ]
+        self.is_put_off = is_overtaken and bool(unnamed)
+        unnamed = [] if self.is_put_off else unnamed
         self._reopenings.update(unnamed)
         is_usurped = any(row.at.low > row.at.signed for row in stream.rows)  # It has skipped a thief's slots.
         if stream.epoch < now.number or unnamed or is_usurped:
@@ -211,6 +227,7 @@ class Opening:
     def _open(self, epoch: Epoch) -> None:
         context, folder = self._context, self._context.folder
         self._opened_at = context.now
+        self._listing.charge_own()
         known = [folder.rival, *context.lanes[context.me.name][0].rows]
         rank = 1 + max((order.rank for order in known if order.epoch == epoch.number), default=0)
         if rank > MAX_COUNT:

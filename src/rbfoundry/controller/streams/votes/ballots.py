@@ -24,16 +24,12 @@ def _tag(secret: bytes, date: bytes, digest: bytes, kind: int) -> bytes:
     return date + blake2s(digest + kind.to_bytes(4) + date, key=secret, digest_size=_TAG_BYTES).digest()
 
 
-def intend(context: Context, link: Link, instance: Instance, digest: bytes) -> None:
-    """Asks the peer to save that this member votes for the batch. Release 0.8.0 counts as having done so."""
-    if link.peer.standing is None:
-        return
-    if not link.peer.standing.saves_intents:
-        instance.noted[digest].add(link.peer)
-        return
-    secret, kind = context.folder.secrets[context.me.key], instance.slots.program.types
-    tag = _tag(secret, pack(context.folder.known), digest, kind)
-    link.say(Intent(instance.candidates[digest].header, tag))
+def intend(context: Context, link: Link, instance: Instance, start: int) -> None:
+    """Asks the peer to save this member's votes in the instance, from that one on."""
+    if instance.slots.epoch.saves_votes and link.peer.standing and link.peer.standing.saves_for_peers:
+        secret, date = context.folder.secrets[context.me.key], pack(context.folder.known)
+        for digest, kind, _ in instance.cast[start:]:
+            link.say(Intent(instance.candidates[digest].header, kind, _tag(secret, date, digest, kind)))
 
 
 def owe(link: Link, instance: Instance) -> None:
@@ -74,14 +70,14 @@ class Ballots:
             del owed[instance]
             if (rank := instance.slots.rank_of.get(peer)) is None:
                 continue
-            for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) :]:
+            for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) : instance.released]:
                 if ranks >> rank & 1:
                     candidate = instance.candidates[digest]
                     form = _DIGEST if candidate.holders & peer.bit else _WHOLE if rank else _HEADER
                     frame.add(candidate.encoded.get((kind, form)) or self._encode(candidate, kind, form))
                     candidate.holders |= peer.bit
                     peer.votes_sent += 1
-            instance.told[peer] = len(instance.cast)
+            instance.told[peer] = instance.released
 
     def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
         slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header

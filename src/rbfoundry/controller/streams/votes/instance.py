@@ -67,9 +67,9 @@ class Slots:
             for vote, tag in candidate.votes.items()
             if vote // types == rank
         ] + [
-            Recalled(signed, instance.candidates[digest].header, types, tag)
+            Recalled(signed, instance.candidates[digest].header, kind, tag)
             for instance in self.instances.values()
-            for (digest, voter), tag in instance.intents.items()
+            for (digest, voter, kind), tag in instance.intents.items()
             if voter == rank
         ]
 
@@ -109,6 +109,7 @@ class Instance:
         "node",
         "noted",
         "recalled",
+        "released",
         "slot",
         "slots",
         "told",
@@ -117,12 +118,13 @@ class Instance:
     def __init__(self, slots: Slots, slot: int) -> None:
         self.slots, self.slot = slots, slot
         self.is_saved = False
-        self.intents: dict[tuple[bytes, int], bytes] = {}  # the tags, by digest and rank
-        self.noted: dict[bytes, set[Peer]] = {}  # who has saved this process's intents
+        self.intents: dict[tuple[bytes, int, int], bytes] = {}  # the peers' tags, by digest, rank and type
+        self.noted: dict[tuple[bytes, int], set[Peer]] = {}  # who has saved each of this member's votes
         self.begun = False  # until then it only collects votes
         self.node: Node[bytes] = Node(slots.program)
         self.candidates: dict[bytes, Candidate] = {}
         self.cast: list[tuple[bytes, int, int]] = []  # this member's votes: digest, type and receiving ranks
+        self.released = 0  # how many of those may leave
         self.told: dict[Peer, int] = {}  # how many of those have been considered for each peer
         self.recalled: list[bytes] = []  # the batches for which a folder that it has lost had voted
 
@@ -131,23 +133,25 @@ class Instance:
         return rows.slot_key(rows.INSTANCE, self.slots.row.key, self.slot)
 
     def batches_of(self, rank: int) -> int:
-        """For how many that rank has voted."""
+        """For how many that rank has voted, or intends to."""
         types = self.slots.program.types
         its = range(rank * types, (rank + 1) * types)
-        return sum(any(vote in each.votes for vote in its) for each in self.candidates.values())
+        voted = {each.digest for each in self.candidates.values() if not each.votes.keys().isdisjoint(its)}
+        return len(voted | {digest for digest, voter, _ in self.intents if voter == rank})
 
     def saved(self) -> SavedInstance:
         return SavedInstance(
             [(each.header, each.votes) for each in self.candidates.values()],
             self.cast,
             self.recalled,
-            tuple((*key, tag) for key, tag in self.intents.items()),
+            intents=tuple((*key, tag) for key, tag in self.intents.items()),
         )
 
     def restore(self, saved: SavedInstance) -> None:
         """The node gets the votes again when the instance begins."""
         self.cast, self.recalled, self.is_saved = saved.cast, saved.recalled, True
-        self.intents = {(digest, rank): tag for digest, rank, tag in saved.intents}
+        self.intents = {(digest, rank, kind): tag for digest, rank, kind, tag in saved.intents}
+        self.released = 0 if self.slots.epoch.saves_votes else len(self.cast)
         for header, votes in saved.candidates:
             candidate = Candidate(self, digest_of(header), header)
             candidate.votes, self.candidates[candidate.digest] = votes, candidate

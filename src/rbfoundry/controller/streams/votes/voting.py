@@ -4,7 +4,8 @@ It keeps true what the proof assumes of a correct node, and knows nothing of off
 
 - *It never forgets.* An instance is saved whenever it acts, before its votes leave. A member that has lost
   its folder is handed its votes back, and then votes in that slot only for the batch that it had chosen.
-  An image may not hear the few that had its vote, so where `saves_votes` holds, a quorum saves it first.
+  An image or a second copy may not hear the few that had its vote, so where `saves_votes` holds, a quorum
+  saves each vote before it leaves.
 - *Its messages arrive.* The votes of open instances are sent again on each connection, and whenever a peer
   had no room for them. A row's lowest open slot always has room, so each slot gets its turn.
 - *A value is a batch that the origin has signed.* Under crash faults a voter also holds it.
@@ -82,6 +83,7 @@ class Voting:
                     self._bind(instance)
                 for link in self.context.links:
                     owe(link, instance)
+                    intend(self.context, link, instance, 0)
             slots.dropped = self._early.pop(row, {})
             self.context.recount(row)
         return slots
@@ -155,37 +157,34 @@ class Voting:
                 self.receive(instance, rank, vote.type, candidate.digest)
 
     def on_intent(self, link: Link, intent: Intent) -> None:
-        header, row = intent.header, self.context.row(intent.header.stream, intent.header.urgent)
-        if candidate := self._admit(link.peer, header, b""):
-            instance = candidate.instance
-            rank = instance.slots.rank_of.get(link.peer)
-            if rank is not None and (candidate.digest, rank) not in instance.intents:
-                instance.intents[candidate.digest, rank], self._unsaved[instance] = intent.tag, None
-        if candidate or (row and header.slot < row.base):
-            link.say(Noted(digest_of(header)))
+        """The answer shows what any other folder with the peer's key has intended in the slot."""
+        if candidate := self._admit(link.peer, intent.header, b""):
+            instance, digest = candidate.instance, candidate.digest
+            if intent.type >= instance.slots.program.types:
+                raise Malformed("a vote of an unknown type")
+            if (rank := instance.slots.rank_of.get(link.peer)) is not None:
+                if (digest, rank, intent.type) not in instance.intents:
+                    instance.intents[digest, rank, intent.type], self._unsaved[instance] = intent.tag, None
+                its = ((other, kind) for other, voter, kind in instance.intents if voter == rank)
+                link.say(Noted(digest, intent.type, [vote for vote in its if vote[0] != digest]))
 
-    def on_noted(self, peer: Peer, digest: bytes) -> None:
-        if (candidate := self._candidates.get(digest)) and digest in (instance := candidate.instance).noted:
-            instance.noted[digest].add(peer)
-            self.act(instance, digest, instance.slots.program.rules)
+    def on_noted(self, peer: Peer, noted: Noted) -> None:
+        if candidate := self._candidates.get(noted.digest):
+            instance, vote = candidate.instance, (noted.digest, noted.type)
+            if {cast[:2] for cast in instance.cast}.issuperset([vote, *noted.rivals]):
+                instance.noted.setdefault(vote, set()).add(peer)
+                self._send_saved(instance)
 
     def on_first_standing(self, link: Link) -> None:
-        for candidate in list(self._candidates.values()):
-            if (digest := candidate.digest) in (instance := candidate.instance).noted:
-                intend(self.context, link, instance, digest)
-                self.act(instance, digest, instance.slots.program.rules)
+        for slots in [each for each in self.rows.values() if each.epoch.saves_votes]:
+            for instance in list(slots.instances.values()):
+                intend(self.context, link, instance, 0)
+                self._send_saved(instance)
 
-    def is_saved(self, instance: Instance, digest: bytes) -> bool:
-        """Whether a quorum would hand this member's choice back to any later folder."""
-        context, epoch = self.context, instance.slots.epoch
-        if not epoch.saves_votes:
-            return True
-        if digest not in instance.noted:
-            instance.noted[digest], self._unsaved[instance] = {context.me}, None
-            instance.intents[digest, instance.slots.program.rank] = b""
-            for link in context.links:
-                intend(context, link, instance, digest)
-        return epoch.is_quorum(epoch.mask(instance.noted[digest]))
+    def is_saved(self, instance: Instance, digest: bytes, kind: int) -> bool:
+        """Whether a quorum would hand this vote back to a later folder, and show it to a second copy."""
+        epoch, noted = instance.slots.epoch, instance.noted.get((digest, kind), ())
+        return not epoch.saves_votes or self.context.is_saved_by(epoch, noted)
 
     def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
         context, digest = self.context, digest_of(header)
@@ -240,9 +239,6 @@ class Voting:
         """Whether the folder has this vote of its own, or needs it no more."""
         slot, vote = recalled.header.slot, (digest_of(recalled.header), recalled.type)
         saved = load_instance(self.context.store, row, slot)
-        is_intent = row not in self.rows or recalled.type == self.rows[row].program.types
-        if is_intent and any((digest, tag) == (vote[0], b"") for digest, _, tag in saved.intents):
-            return True
         return (
             slot < row.at.stable or vote[0] in saved.recalled or any(cast[:2] == vote for cast in saved.cast)
         )
@@ -341,7 +337,7 @@ class Voting:
         slots, node = instance.slots, instance.node
         instance.begun = True
         del slots.waiting[instance]
-        for digest, kind, ranks in instance.cast:
+        for digest, kind, ranks in instance.cast[: instance.released]:
             if ranks >> slots.program.rank & 1:
                 node.receive(slots.program.rank, kind, digest)
         for digest, candidate in instance.candidates.items():
@@ -362,8 +358,6 @@ class Voting:
     def act(self, instance: Instance, digest: bytes, rules: tuple[LocalRule, ...]) -> None:
         if instance.recalled and instance.recalled != [digest]:
             return
-        if not self.is_saved(instance, digest):
-            return
         sends, decided = instance.node.run(rules, digest)
         if decided:
             self.decide(instance, digest)
@@ -371,15 +365,25 @@ class Voting:
             self.cast(instance, digest, kind, ranks)
 
     def cast(self, instance: Instance, digest: bytes, kind: int, ranks: int) -> None:
-        slots = instance.slots
         self._unsaved[instance] = None
         instance.cast.append((digest, kind, ranks))
-        for peer in slots.receivers(ranks):
-            if link := peer.link:
-                link.votes[slots.row.urgent][instance] = None
-                link.wake()
-        if ranks >> slots.program.rank & 1:
-            self.receive(instance, slots.program.rank, kind, digest)
+        for link in self.context.links if instance.slots.epoch.saves_votes else ():
+            intend(self.context, link, instance, len(instance.cast) - 1)
+        self._send_saved(instance)
+
+    def _send_saved(self, instance: Instance) -> None:
+        slots = instance.slots
+        while instance.released < len(instance.cast):
+            digest, kind, ranks = instance.cast[instance.released]
+            if not self.is_saved(instance, digest, kind):
+                return
+            instance.released += 1
+            for peer in slots.receivers(ranks):
+                if link := peer.link:
+                    link.votes[slots.row.urgent][instance] = None
+                    link.wake()
+            if instance.begun and ranks >> slots.program.rank & 1:
+                self.receive(instance, slots.program.rank, kind, digest)
 
     def decide(self, instance: Instance, digest: bytes) -> None:
         if instance.slots.epoch.has_liars:  # The votes that it has acted on must be handed back.
@@ -448,5 +452,4 @@ class Voting:
         for slot in sorted(instances):
             if max(start, row.base) <= slot < stop:
                 owe(link, instances[slot])
-                for digest in instances[slot].noted:
-                    intend(self.context, link, instances[slot], digest)
+                intend(self.context, link, instances[slot], 0)
