@@ -432,7 +432,7 @@ _add("a restored position is trusted", "a_position_that_was_restored_with_its_fo
 _add("4 it votes before a quorum has saved that", "a_vote_waits_until_a_quorum_has_saved_it",
      _VOTING + "is_saved", "", "return True")
 _add("4 no vote is saved", "an_image_does_not_help_a_liar_to_split_a_large_group",
-     _VOTING + "is_saved", "", "return True", "votes.ballots:intend", "", "return")
+     _VOTING + "is_saved", "", "return True", _VOTING + "on_intent", "", "return")
 _add("4 a saved vote may have a rival", "two_copies_do_not_help_a_liar_to_split_a_large_group",
      _VOTING + "on_noted", ", *noted.rivals", "")
 _add("4 a peer intends any number of batches", "a_liar_fills_one_instance_with_intents",

@@ -16,7 +16,7 @@ def _beside_a_liar():
     world.certify("abcdefgh")
     liar = world.corrupt("h")
     world.rest()
-    set_moods(world, lies.idle)
+    set_moods(world, lambda liar, message: type(message) is not wire.Recalled and lies.idle(liar, message))
     stream = listed_stream(world, liar)
     return world, liar.forge(stream), liar.forge(stream)
 

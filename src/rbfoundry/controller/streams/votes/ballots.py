@@ -24,17 +24,10 @@ def _tag(secret: bytes, date: bytes, digest: bytes, kind: int) -> bytes:
     return date + blake2s(digest + kind.to_bytes(4) + date, key=secret, digest_size=_TAG_BYTES).digest()
 
 
-def intend(context: Context, link: Link, instance: Instance, start: int) -> None:
-    """Asks the peer to save this member's votes in the instance, from that one on."""
-    if instance.slots.epoch.saves_votes and link.peer.standing and link.peer.standing.saves_for_peers:
-        secret, date = context.folder.secrets[context.me.key], pack(context.folder.known)
-        for digest, kind, _ in instance.cast[start:]:
-            link.say(Intent(instance.candidates[digest].header, kind, _tag(secret, date, digest, kind)))
-
-
 def owe(link: Link, instance: Instance) -> None:
     """The peer is owed all of the instance's votes again, with their batches."""
     instance.told.pop(link.peer, None)
+    instance.intended.pop(link.peer, None)
     for candidate in instance.candidates.values():
         candidate.holders &= ~link.peer.bit
     link.votes[instance.slots.row.urgent][instance] = None
@@ -70,6 +63,10 @@ class Ballots:
             del owed[instance]
             if (rank := instance.slots.rank_of.get(peer)) is None:
                 continue
+            if instance.slots.epoch.saves_votes and peer.standing and peer.standing.saves_for_peers:
+                for digest, kind, _ in instance.cast[instance.intended.get(peer, 0) :]:
+                    frame.add(Intent(instance.candidates[digest].header, kind, self._tag(digest, kind)))
+                instance.intended[peer] = len(instance.cast)
             for digest, kind, ranks in instance.cast[instance.told.get(peer, 0) : instance.released]:
                 if ranks >> rank & 1:
                     candidate = instance.candidates[digest]
@@ -79,13 +76,12 @@ class Ballots:
                     peer.votes_sent += 1
             instance.told[peer] = instance.released
 
+    def _tag(self, digest: bytes, kind: int) -> bytes:
+        return _tag(self._secret, pack(self._context.folder.known), digest, kind)
+
     def _encode(self, candidate: Candidate, kind: int, form: int) -> bytes:
         slots, digest, header = candidate.instance.slots, candidate.digest, candidate.header
-        tag = (
-            _tag(self._secret, pack(self._context.folder.known), digest, kind)
-            if slots.epoch.has_liars
-            else b""
-        )
+        tag = self._tag(digest, kind) if slots.epoch.has_liars else b""
         is_small = form == _WHOLE and header.size <= self._context.limits.inline_bytes
         body = self._body(slots.row, digest, header.slot) if is_small else None
         data = pack(Vote(kind, digest if form == _DIGEST else header, tag, body or b""))

@@ -104,6 +104,7 @@ class Instance:
         "begun",
         "candidates",
         "cast",
+        "intended",
         "intents",
         "is_saved",
         "node",
@@ -126,6 +127,7 @@ class Instance:
         self.cast: list[tuple[bytes, int, int]] = []  # this member's votes: digest, type and receiving ranks
         self.released = 0  # how many of those may leave
         self.told: dict[Peer, int] = {}  # how many of those have been considered for each peer
+        self.intended: dict[Peer, int] = {}  # and how many it has been asked to save
         self.recalled: list[bytes] = []  # the batches for which a folder that it has lost had voted
 
     @property

@@ -24,7 +24,7 @@ from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Row, StreamState
-from rbfoundry.controller.streams.votes.ballots import intend, owe
+from rbfoundry.controller.streams.votes.ballots import owe
 from rbfoundry.controller.streams.votes.instance import (
     Candidate,
     Dropped,
@@ -83,7 +83,6 @@ class Voting:
                     self._bind(instance)
                 for link in self.context.links:
                     owe(link, instance)
-                    intend(self.context, link, instance, 0)
             slots.dropped = self._early.pop(row, {})
             self.context.recount(row)
         return slots
@@ -158,7 +157,9 @@ class Voting:
 
     def on_intent(self, link: Link, intent: Intent) -> None:
         """The answer shows what any other folder with the peer's key has intended in the slot."""
-        if candidate := self._admit(link.peer, intent.header, b""):
+        stream = self.context.streams.get(intent.header.stream)
+        is_due = stream and self.context.epochs[stream.epoch].saves_votes
+        if is_due and (candidate := self._admit(link.peer, intent.header, b"")):
             instance, digest = candidate.instance, candidate.digest
             if intent.type >= instance.slots.program.types:
                 raise Malformed("a vote of an unknown type")
@@ -178,7 +179,7 @@ class Voting:
     def on_first_standing(self, link: Link) -> None:
         for slots in [each for each in self.rows.values() if each.epoch.saves_votes]:
             for instance in list(slots.instances.values()):
-                intend(self.context, link, instance, 0)
+                owe(link, instance)
                 self._send_saved(instance)
 
     def is_saved(self, instance: Instance, digest: bytes, kind: int) -> bool:
@@ -368,7 +369,8 @@ class Voting:
         self._unsaved[instance] = None
         instance.cast.append((digest, kind, ranks))
         for link in self.context.links if instance.slots.epoch.saves_votes else ():
-            intend(self.context, link, instance, len(instance.cast) - 1)
+            link.votes[instance.slots.row.urgent][instance] = None
+            link.wake()
         self._send_saved(instance)
 
     def _send_saved(self, instance: Instance) -> None:
@@ -452,4 +454,3 @@ class Voting:
         for slot in sorted(instances):
             if max(start, row.base) <= slot < stop:
                 owe(link, instances[slot])
-                intend(self.context, link, instances[slot], 0)
