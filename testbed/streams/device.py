@@ -121,7 +121,7 @@ class Device:
         chain, bundle, drained, _ = self.files
         options = {"first_start": first_start, "drained": drained}
         self.machine = Machine(self.key, chain, bundle, self.store, surroundings, self.limits, **options)
-        self.run = facts.Run(self.label, self.folder, self.next_start, timeline.now)
+        self.run = facts.Run(self.label, self.folder, self.next_start, timeline.now, is_first=is_first)
         self.next_start, self._wake_at, self._syncing = facts.SOUND, inf, False
         self.reach_at_tick = frozenset()
         self._begin_programs()

@@ -394,7 +394,7 @@ _add("7 a new start's count is a receipt",
      _CONFIRMING + "holders", "peer.standing.is_admitted", "True")
 _add("7 a start that no quorum lists is a holder",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
-     _PAST + "advance", "self._has_been_answered and opening.is_listed", "self._has_been_answered")
+     _PAST + "advance", "self._has_been_answered and self._has_been_listed", "self._has_been_answered")
 _add("1 a folder that seems new is up",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
      _OPENING + "_find_no_past", "not read_note(context.store, CONVERTED, bool, False)", "False")

@@ -1,6 +1,7 @@
 """What `confirmed` promises, and what it waits for."""
 
-from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed
+from testbed.streams import lies
+from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed, set_moods
 from testbed.streams.designs import EAGER, MAJORITY, RELAYED_TWICE
 from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
@@ -231,3 +232,16 @@ def attest_outlasts_a_stream_that_is_opened_for_a_blank_folder():
     world.crash("de")
     world["f"].attest()
     assert is_confirmed(world, world.send("a", confirm=True, wait=A_WHILE))
+
+
+def health_names_whom_a_confirmation_waits_for_beside_a_liar_and_a_new_start():
+    """No strong set answers c, so it is no holder. The liar looks like one to b, and holds nothing."""
+    world = World.running("mixed-6", liars="d")
+    assert is_confirmed(world, world.send("b", wait=A_WHILE))
+    world.kill("f")
+    set_moods(world, lies.idle, c=lies.mute, b=lies.denying)
+    world.restart("c")
+    world.run(A_WHILE)
+    call = world.send("b", wait=3 * A_WHILE)
+    assert world.who_has(call.payload) == "abce" and not is_confirmed(world, call)
+    assert any(warning.endswith("c, d, f") for warning in world["b"].health().warnings)

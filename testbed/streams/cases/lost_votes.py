@@ -379,3 +379,19 @@ def an_emptied_member_votes_in_new_streams_beside_a_silent_liar():
     call = world.send("a", confirm=True, wait=1)
     assert world.who_has(call.payload) == "abcde" and is_confirmed(world, call)
     world.rest()
+
+
+def a_member_is_not_up_while_a_vote_of_its_stopped_copy_is_open():
+    world = World.running("mixed-6", liars="f")
+    set_moods(world, lies.idle)
+    liar, stream = world["f"], listed_stream(world, world["f"])
+    world.cut("a")
+    world.start_twin("a", world["a"].backup())
+    world.run(A_WHILE)
+    liar.vote("a", batch := liar.forge(stream), INIT)
+    world.run(1)
+    assert world.tap.voters(batch.digest) == "a"
+    world.end_twin("a")
+    world.mend()
+    world.run(A_WHILE)
+    assert world["a"].health().states["a"] == "recovering"

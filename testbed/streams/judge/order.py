@@ -5,7 +5,7 @@ from itertools import combinations, pairwise
 from math import inf
 
 from testbed.streams.judge.excuses import Excuse
-from testbed.streams.judge.record import DELIVERY, NEW, need
+from testbed.streams.judge.record import DELIVERY, need
 
 TELLING_SECONDS = 3  # A count that rises on a standing connection waits for the heartbeat.
 
@@ -85,13 +85,31 @@ def _may_overtake(record, later, seen, earlier):
     if is_own or _could_tell(record, earlier, peers):
         return False
     faults = record.certificates[later.epoch].faults
-    is_alone = later.run.start == NEW and len(faults.roster) <= 2 * faults.most
-    if record.excuse(Excuse.FIRST_START, is_alone and not later.is_alarm and record.runs_twice(later.run)):
+    is_alone = later.run.is_first and len(faults.roster) <= 2 * faults.most
+    is_copy_unheard = record.runs_twice(later.run) and not _has_rested(
+        record, later.run, earlier.confirmed_at
+    )
+    if record.excuse(Excuse.FIRST_START, is_alone and is_copy_unheard and not later.is_alarm):
         return True
     is_attested = any(at <= later.accepted_at for at in later.run.attested)
-    return record.excuse(Excuse.ALARM_OVERTAKES, later.is_alarm or earlier.is_alarm) or record.excuse(
-        Excuse.ATTESTED, is_attested
+    is_early = later.is_alarm or (earlier.is_alarm and _has_an_alarm_between(record, earlier, later))
+    return record.excuse(Excuse.ALARM_OVERTAKES, is_early) or record.excuse(Excuse.ATTESTED, is_attested)
+
+
+def _has_an_alarm_between(record, earlier, later):
+    """A batch follows the highest lower stream, whose alarms may have been signed without their past."""
+    versions = record.versions()
+    return any(
+        versions[earlier.payload] < versions.get(call.payload, "") < versions[later.payload]
+        for call in record.calls.values()
+        if call.name == earlier.name and call.is_alarm and call.run is not earlier.run
     )
+
+
+def _has_rested(record, run, by):
+    """Beside a strong set, which has then listed its stream."""
+    rests = (runs for at, runs in record.rests if at <= by and run in runs)
+    return any(record.newest.faults.is_strong(each.label for each in runs) for runs in rests)
 
 
 def _could_tell(record, call, peers):

@@ -75,6 +75,7 @@ class Run:
     start: str
     began: float
     ended: float = inf
+    is_first: bool = False  # by `--first-start`
     exited: bool = False  # by itself, as a removed member does
     attested: list[float] = field(default_factory=list)
     has_met_a_strong_set: bool = False  # at a rest

@@ -5,11 +5,9 @@ from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
     CRAMPED,
-    INIT,
     SHARE,
     feign_a_blank_folder,
     is_confirmed,
-    listed_stream,
     set_moods,
 )
 from testbed.streams.designs import Design, mixed
@@ -66,22 +64,6 @@ def test_two_liars_do_not_make_a_running_origin_wait_for_an_attestation(trigger)
     demand(is_confirmed(world, alarm), "every correct member has the alarm, and it is not confirmed")
 
 
-@with_control("wait-for-a-new-start-is-hidden")
-def test_health_names_whom_a_confirmation_waits_for_beside_a_liar_and_a_new_start(trigger):
-    """No strong set answers c, so it is no holder. The liar looks like one to b, and holds nothing."""
-    world = World.running("mixed-6", liars="d")
-    assert is_confirmed(world, world.send("b", wait=A_WHILE))
-    world.kill("f")
-    set_moods(world, lies.idle, c=lies.mute, b=lies.denying)
-    world.restart("c" * trigger)
-    world.run(A_WHILE)
-    call = world.send("b", wait=LONG)
-    assert world.who_has(call.payload) == "abce"
-    warnings = world["b"].health().warnings
-    named = {word.strip(",") for warning in warnings for word in warning.split()} & {*"cdf"}
-    demand(is_confirmed(world, call) or named, f"b waits, and only says {warnings}")
-
-
 @with_control("removed-member-is-unconfirmed")
 def test_the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it(trigger):
     """After a's restart, c is away until a has drained."""
@@ -119,27 +101,3 @@ def test_a_folder_stops_growing_once_its_history_is_full(trigger):
 
     before, after = rows_after_more_than_the_history(), rows_after_more_than_the_history()
     demand(after - before < 12, f"the folder has grown from {before} rows to {after}")
-
-
-@with_control("up-beside-a-copys-vote")
-def test_a_member_that_is_up_after_a_copy_has_run_stays_up_when_its_key_is_renewed(trigger):
-    world = World.running("mixed-6", liars="f")
-    set_moods(world, lies.idle)
-    liar, stream = world["f"], listed_stream(world, world["f"])
-    image = world["a"].backup()
-    world.cut("a")
-    twin = world.start_twin("a", image)
-    world.run(A_WHILE)
-    assert len(twin.links) == 5
-    if trigger:
-        liar.vote("a", batch := liar.forge(stream), INIT)
-        world.run(1)
-        assert world.tap.voters(batch.digest) == "a"
-    world.end_twin("a")
-    world.mend()
-    world.run(LONG)
-    was_up = state_of(world, "a") == "up"
-    set_moods(world, lies.mute)  # so that the epoch stays open
-    world.renew("a", via="b")
-    world.run(LONG)
-    demand(not was_up or state_of(world, "a2") == "up", "a was up, and its new key is a fault")

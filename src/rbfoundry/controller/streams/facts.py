@@ -108,6 +108,8 @@ def _waits(rules: Rules) -> dict[Wait, list[str]]:
         is_held_up = is_old or not now.is_lasting(now.mask(context.connected()))
         if is_held_up and row.stream.ranked and now.is_quorum(now.mask(holders)):
             waits[Wait.HOLDING] = now.names_but(holders)
+        elif is_old and row.stream.ranked and len(admitted) < len(context.connected()):
+            waits[Wait.HOLDING] = now.names_but(holders)  # A Byzantine member may only seem to be admitted.
         if not confirming.is_attested and not now.is_lasting(now.mask(admitted)):
             waits[Wait.ADMITTING] = [peer.name for peer in context.connected() if peer not in admitted]
     waits[Wait.OPEN_SLOTS] = sorted({instance.slots.row.lane.name for instance in rules.voting.bound})

@@ -216,7 +216,7 @@ class Rules:
                 self.keeping.on_deposit(link, message)
             case wire.Deposited():
                 self.receipts.on_deposited(link)
-            case wire.Recalled() if peer not in self.witnesses.heard:
+            case wire.Recalled():
                 self._on_recalled(message)
             case wire.Summary(name) if name in context.lanes and not peer.answered:
                 if not self.statuses.take_summary(link, message):

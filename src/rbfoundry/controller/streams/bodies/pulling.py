@@ -58,7 +58,8 @@ class Pulling:
     def is_fetching(self) -> bool:
         """Origins wait for such a member. None can see this itself, since all share the member's link."""
         context = self._context
-        return not context.entered.has_liars and context.now < self._fetched_at + context.timing.overdue
+        is_lately = context.now < self._fetched_at + context.timing.overdue
+        return bool(self._gaps) and is_lately and not context.entered.has_liars
 
     # What arrives.
 

@@ -26,6 +26,7 @@ class Past:
         self._shown: set[bytes] = set()  # the streams of its name, whether or not it lists them
         self.is_admitted = False  # Until then, this member's counts confirm nothing.
         self._has_been_answered = is_first
+        self._has_been_listed = False  # by a quorum, so that a later folder will be shown that it has run
 
     @property
     def takes_any_quorum(self) -> bool:
@@ -61,7 +62,8 @@ class Past:
                 context.must_review |= self.is_known(urgent)
         if not self.is_admitted:
             self._has_been_answered |= opening.is_attested or not context.lacks_strong_set(context.answered())
-            if self._has_been_answered and opening.is_listed:  # A later folder will be shown that it has run.
+            self._has_been_listed |= opening.is_listed
+            if self._has_been_answered and self._has_been_listed:
                 self.is_admitted = context.must_review = True
 
     def awaited(self, urgent: bool) -> list[str]:
