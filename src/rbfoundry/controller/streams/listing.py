@@ -71,7 +71,7 @@ class Listing:
 
     def _pace(self, origin: Peer, stream: StreamState) -> None:
         context, tally = self._context, (stream.origin.key, stream.epoch)
-        # A correct stream names a folder and a process of each member at most. A longer one pays for more.
+        # A correct stream names a folder and two processes of each member at most. A longer one pays more.
         length = (len(stream.signed.blanks) + len(stream.signed.met)) // (2 * len(context.peers))
         price = 2 ** (self.first_hand[tally] // SLOWING_STREAMS) * max(length, 1)
         allowance, since = self._allowances.get(origin, (BURST, context.now))

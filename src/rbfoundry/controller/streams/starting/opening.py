@@ -234,7 +234,9 @@ class Opening:
             context.alarm_once("a stolen copy of this member's key has used up its ranks: replace the key")
             return
         blanks = tuple(filter(None, [folder.blank, *self._blanks().values()]))
-        met = tuple(folder.met[name] for name in epoch.certificate.names if name in folder.met)
+        heard = Counter(id for peer in epoch.bits if peer.standing for id in peer.standing.met)
+        own = (folder.met[name] for name in epoch.certificate.names if name in folder.met)
+        met = tuple(dict.fromkeys([*own, *(id for id, _ in heard.most_common(epoch.certificate.n))]))
         nonce = context.world.random_bytes(NONCE_BYTES)
         unsigned = Stream(context.me.key, epoch.number, rank, nonce, epoch.bundle, blanks, met)
         signed = sign_stream(context.keys, context.group, unsigned)

@@ -182,10 +182,10 @@ class Voting:
                 owe(link, instance)
                 self._send_saved(instance)
 
-    def is_saved(self, instance: Instance, digest: bytes, kind: int) -> bool:
-        """Whether a quorum would hand this vote back to a later folder, and show it to a second copy."""
-        epoch, noted = instance.slots.epoch, instance.noted.get((digest, kind), ())
-        return not epoch.saves_votes or self.context.is_saved_by(epoch, noted)
+    def is_saved(self, instance: Instance, digest: bytes) -> bool:
+        """Whether a quorum would show the next vote, which is for this batch, to any other folder."""
+        epoch, vote = instance.slots.epoch, (digest, instance.cast[instance.released][1])
+        return not epoch.saves_votes or self.context.is_saved_by(epoch, instance.noted.get(vote, ()))
 
     def _admit(self, peer: Peer, header: Header, body: bytes) -> Candidate | None:
         context, digest = self.context, digest_of(header)
@@ -345,6 +345,7 @@ class Voting:
             for vote in candidate.votes:
                 node.receive(*divmod(vote, slots.program.types), digest)
             self.act(instance, digest, slots.program.rules)
+        self._send_saved(instance)
 
     def receive(self, instance: Instance, rank: int, kind: int, digest: bytes) -> None:
         """A vote that counts. This member's votes to itself come here too."""
@@ -377,7 +378,7 @@ class Voting:
         slots = instance.slots
         while instance.released < len(instance.cast):
             digest, kind, ranks = instance.cast[instance.released]
-            if not self.is_saved(instance, digest, kind):
+            if not self.is_saved(instance, digest):
                 return
             instance.released += 1
             for peer in slots.receivers(ranks):
