@@ -3,5 +3,5 @@
 - **Found by:** The test of the controllers' clients, on real processes.
 - **How it showed:** A device was restored with its program's position, and three commands were carried out again.
 - **Cause:** A position counted as proof that the program had had nothing later.
-- **Fix:** A folder that is seen to be a copy, or to have run since, doubts all positions. An image of the last run is still trusted. See [the design](../controller/new-or-replayed.md).
+- **Fix:** A folder that is seen to be a copy, or to have run since, doubts all positions. So does one whose peers hand back a receipt that it lacks, which shows an image of the last run. See [the design](../controller/receipts.md).
 - **Test:** `a_position_that_was_restored_with_its_folder_repeats_no_command`.

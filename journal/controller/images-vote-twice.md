@@ -29,9 +29,34 @@ It closes the hole, on real processes too. It is on only for thresholds with bot
 - **On a network it is off.** It broke the test that links carry the bytes that a plan reports, and a plan's price is the point of a plan. Plans would have to price it first.
 - **Under Byzantine faults alone it is off.** An image is one of the f faults there, which the proof covers even if it votes twice.
 - **Release 0.8.0 counts as having saved,** so an upgrade need not stop the group. The guard is whole once all have upgraded.
-- **Two copies that run at once can still vote twice,** since a peer saves both intents.
 
-Networks, groups of 3f or fewer, and second copies remain a known issue.
+## Saving each vote
+
+That first design saved one intent for each batch, and had two holes. An image that was taken after the intent and before the vote could not tell that it had voted. And two running copies could both have their intents saved.
+
+Now the vote itself is written to the folder, saved by a quorum, and only then sent. Each answer lists what else that peer has saved of the key in the slot, and counts only if the voter's folder has all of it. Two quorums share a sound peer, so of two folders the later is refused, unless it has the earlier one's votes too. Either way, the votes that leave are for one batch, or are those of one run of the protocol.
+
+Telling folders apart by a nonce in each intent would also stop second copies. But a restart would then be a fault in any slot with two batches, and one correct member could deliver alone.
+
+| One alarm, with 1 ms links | Unsaved | Each batch | Each vote |
+|---|---|---|---|
+| Nine under `byzantine:1,crash:1` | 44 frames, 3 ms | 168, 6 ms | 238, 12 ms |
+| The network `triangle-9` | 36, 6 ms | | 253, 14 ms |
+| The network `ring-15` | 78, 6 ms | | 970, 30 ms |
+
+The delays of the last two columns and of the networks are in steps of 2 ms.
+
+**On a network it stays off.** `Epoch.saves_votes` can turn it on, and the table was measured so. But every alarm would then cost up to twelve times the messages that its plan reports, and break the plan's limit on delay. Its votes would also wait for answers that cross relays, so a Byzantine relay could hold up any alarm until its route is given up. That breaks three promises on every day to keep one after a restore beside a Byzantine member. The fix that is left is to have the search price and prove such messages, which a request gets today by counting the restored member as Byzantine.
+
+## Where a third or more may fail
+
+No rule can help there, unless a restart may stop alarms. Take b Byzantine members and c crashes, with f = b + c and n ≤ 3f. Divide the members into M, of b Byzantine members with the origin among them and c others, and L and R, of at most f each. With six under `byzantine:1,crash:1`, each has two.
+
+1. In one run all of M is correct, and R has failed in silence. The origin sends the alarm A, so L must deliver it.
+2. In another, all of M is correct, its c others have just restarted on their own folders, and L has failed. The origin sends the alarm B in the same slot. A restart is no fault, so R must deliver it.
+3. In the third, L and R are correct, and their links to each other are slow. The b Byzantine members act towards L as in the first run, and towards R as in the second. The c others run the first, are put back to images from before it, and then hear only M and R. That is b Byzantine faults and c crashes.
+
+L cannot tell the third run from the first. R and the restored members cannot tell it from the second, since an image equals a folder after a crash at that time. So L delivers A, and R delivers B. The argument uses no clock, and holds for any number of messages. It fails only with storage that cannot be put back, or if a restarted member may wait for L.
 
 ## Other ways, only reasoned
 

@@ -1,5 +1,7 @@
 # Telling a new command from a replayed one
 
+[Receipts](receipts.md) have since replaced the testimony below.
+
 ## The problem
 
 A program acts only on a `delivery`, and no restore may make a command a `delivery` twice. So a member must know that no lost run of it has handed the batch over. Its only ground was the origin's word on a direct connection, which among liars an honest set's first counts overruled. Four plain cases dropped a confirmed command:

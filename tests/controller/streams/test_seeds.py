@@ -62,6 +62,10 @@ def test_a_start_counts_as_a_holder_though_a_second_copy_has_ended_its_stream():
     assert simulate(71000337, commands=0.4)["second copies"]
 
 
+def test_a_member_that_skips_an_emptied_origins_first_batch_takes_the_next_for_new():
+    assert simulate(71001119, commands=0.4)["missed"]
+
+
 def test_a_first_status_is_not_complete_without_its_votes():
     assert simulate(500635, group="uniform-3")["empty starts"]
 
