@@ -56,7 +56,7 @@ No rule can help there, unless a restart may stop alarms. Take b Byzantine membe
 2. In another, all of M is correct, its c others have just restarted on their own folders, and L has failed. The origin sends the alarm B in the same slot. A restart is no fault, so R must deliver it.
 3. In the third, L and R are correct, and their links to each other are slow. The b Byzantine members act towards L as in the first run, and towards R as in the second. The c others run the first, are put back to images from before it, and then hear only M and R. That is b Byzantine faults and c crashes.
 
-L cannot tell the third run from the first. R and the restored members cannot tell it from the second, since an image equals a folder after a crash at that time. So L delivers A, and R delivers B. The argument uses no clock, and holds for any number of messages. It fails only with storage that cannot be put back, or if a restarted member may wait for L.
+L cannot tell the third run from the first. R and the restored members cannot tell it from the second, since an image equals a folder after a crash at that time. So L delivers A, and R delivers B, under one version. A runtime could later hand everyone both, but the programs have by then acted on conflicting commands, which is what the protocol is there to prevent. The argument uses no clock, and holds for any number of messages. It fails only with storage that cannot be put back, or if a restarted member may wait for L.
 
 ## Other ways, only reasoned
 
