@@ -97,6 +97,13 @@ def test_a_coordinator_that_is_far_behind_starts_afresh(bench, monkeypatch):
     assert (page.fresh, list(page.requests)) == (True, ["r", "s"])
 
 
+def test_a_coordinator_that_is_ahead_of_the_ledger_starts_afresh(bench):
+    bench.submit("r"), bench.submit("s")
+    version = bench.ask(c.GetChanges(None)).cursor.version
+    for cursor in c.Cursor(version + 1), c.Cursor(version - 1, ahead=(version + 1, 0)):
+        assert bench.ask(c.GetChanges(cursor)).fresh
+
+
 def test_a_search_of_requests_reads_a_page_at_a_time(bench, monkeypatch):
     monkeypatch.setattr(views, "MOST_SCANNED", 3)
     for number in range(5):

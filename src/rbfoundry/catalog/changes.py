@@ -41,9 +41,7 @@ _Position = tuple[int, int]
 
 def read(tables: Tables, query: GetChanges) -> Changes:
     meta, cursor = tables.meta, query.cursor
-    fresh = cursor is None or not (
-        cursor.version == meta.version or tables.changes.has(place(cursor.version + 1))
-    )
+    fresh = cursor is None or not _is_kept(tables, cursor)
     if cursor is None or fresh:
         cursor = Cursor(meta.version, listing=(0, ""))
     changes = Changes(
@@ -80,6 +78,12 @@ def read(tables: Tables, query: GetChanges) -> Changes:
     listing = cursor.listing and _list(tables, page, *cursor.listing)
     changes.cursor = Cursor(*behind, listing, None if ahead == behind == (meta.version, 0) else ahead)
     return changes
+
+
+def _is_kept(tables: Tables, cursor: Cursor) -> bool:
+    """Whether the log has all that follows it. A restored ledger may not even have got so far."""
+    last = tables.meta.version
+    return cursor.urgent <= last and (cursor.version == last or tables.changes.has(place(cursor.version + 1)))
 
 
 def _follow(tables: Tables, page: "_Page", start: _Position, last: int, is_bulk: bool) -> _Position:

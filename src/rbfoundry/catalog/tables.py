@@ -42,6 +42,8 @@ META_KEY = b"meta"
 VERSION_KEY = b"version"
 """Written with every change to open work, and not with verdicts, so that coordinators can wait on it."""
 CHANGES_KEPT = 1 << 16
+MOST_READ = 1024
+"""The rows of one table that a command or query holds decoded."""
 EVERYONE = "*"
 """In an index by engineer, the name under which all are listed."""
 
@@ -83,6 +85,8 @@ class Table(Generic[T]):
         data = self._reader.get(self.prefix + key.encode())
         value: T | None = None if data is None else decode(data, self._kind)
         if read is not None:
+            if len(read) >= MOST_READ:
+                read.clear()
             read[key] = self._kind, value
         return value
 
@@ -233,8 +237,8 @@ class Tables:
         self.reader = reader
         self.format = format
         """That of the command being applied, which must do now what it did when it was acknowledged."""
-        self.memory = {} if memory is None else memory
-        self.known: Memory = self.memory.get(Memory) or self.memory.setdefault(Memory, Memory())
+        memory = {} if memory is None else memory
+        self.known: Memory = memory.get(Memory) or memory.setdefault(Memory, Memory())
         self.now = now
         stored = reader.get(META_KEY)
         self.meta: Meta = Meta(born=now) if stored is None else decode(stored, Meta)

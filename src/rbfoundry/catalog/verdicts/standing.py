@@ -100,7 +100,7 @@ def report(tables: Tables, prefix: str) -> api.KeyReport:
     key, entries = _find(tables, prefix)
     withdrawn = tables.meta.withdrawn
     # What stands comes first, so that the report's text is the one its first trace speaks of.
-    entries.sort(key=lambda entry: (entry.build in withdrawn, entry.outcome == "inconclusive"))
+    entries = sorted(entries, key=lambda entry: (entry.build in withdrawn, entry.outcome == "inconclusive"))
     saved = [sequence.saved_at(tables, entry.position) for entry in entries]
     rechecks = tables.rechecks.get(key) or []
     run_keys = [key, *(tables.plan_runs.get(key) or ())]
