@@ -9,8 +9,10 @@ from rbfoundry.controller.node import messages
 from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.intake import Intake
+from rbfoundry.controller.sending import OUTRANKS
 from rbfoundry.controller.streams.signing import HELD_UP, PASSED
 from rbfoundry.core.errors import InputError
+from tests.controller.runtime.pair import connect
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
 
 
@@ -49,6 +51,17 @@ async def test_an_alarm_passes_more_bytes_than_its_connection_may_have_waiting(t
             writer.close()
 
 
+async def test_an_alarm_passes_its_own_processs_list_of_commands_at_once(tmp_path):
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig:
+        node = await restart_beside_an_absent_peer(rig)
+        async with socket_of(node) as path, asyncio.timeout(PATIENCE_SECONDS):
+            commands = NodeClient(path).send_all([bytes(500_000)] * 40, urgent=True, expires_in=3600)
+            answers = asyncio.create_task(asyncio.to_thread(list, commands))
+            await until(lambda: node.machine.signing.is_holding)
+            await asyncio.to_thread(NodeClient(path).send, b"alarm", urgent=True)
+            assert {answer.error for answer in await answers} == {PASSED, OUTRANKS}, "none has stalled first"
+
+
 async def test_an_alarm_passes_more_lines_than_standard_input_may_have_waiting(tmp_path):
     async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
         printer = Mock(wait_for_reader=AsyncMock())
@@ -70,7 +83,7 @@ async def write_on_a_new_connection(path, request):
 @pytest.mark.parametrize("confirms", [False, True])
 async def test_an_alarm_takes_the_place_of_a_client_that_waits_for_peers(tmp_path, monkeypatch, confirms):
     monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 3)
-    monkeypatch.setattr("rbfoundry.controller.node.listener._PATIENT_SECONDS", 1)
+    monkeypatch.setattr("rbfoundry.controller.node.caller.PATIENT_SECONDS", 1)
     async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
         node = await restart_beside_an_absent_peer(rig)
         async with socket_of(node) as path:
@@ -89,6 +102,22 @@ async def test_an_alarm_takes_the_place_of_a_client_that_waits_for_peers(tmp_pat
                 writer.close()
 
 
+async def test_as_many_waiting_clients_are_dismissed_in_one_step_as_have_come(tmp_path, monkeypatch):
+    monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 20)
+    monkeypatch.setattr("rbfoundry.controller.node.caller.PATIENT_SECONDS", 0)
+    async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
+        node = await restart_beside_an_absent_peer(rig)
+        async with socket_of(node) as path:
+            clients = [connect(Mock(socket=path), {"request": "send", "text": "waits"}) for _ in range(20)]
+            await until(node.is_held_up)
+            monkeypatch.setattr(node.machine, "withdraw", withdraw := Mock(wraps=node.machine.withdraw))
+            clients += [connect(Mock(socket=path), {"request": "health"}) for _ in range(15)]
+            assert b"health" in await asyncio.to_thread(clients[-1].recv, 1000)
+            assert len(withdraw.call_args_list[0].args[0]) == 15
+            for client in clients:
+                client.close()
+
+
 async def test_an_alarm_passes_what_closed_connections_have_left_waiting(tmp_path, monkeypatch):
     monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
     monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
@@ -101,4 +130,4 @@ async def test_an_alarm_passes_what_closed_connections_have_left_waiting(tmp_pat
                 await writer.wait_closed()
             await asyncio.to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"alarm", urgent=True)
             await until(lambda: rig.payloads("b") == [b"alarm"])
-            assert any("have left were refused" in alarm for alarm in rig.alarms["a"])
+            await until(lambda: any("have left were refused" in alarm for alarm in rig.alarms["a"]))

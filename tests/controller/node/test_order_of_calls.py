@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import time
 from asyncio import to_thread
 from unittest.mock import Mock
@@ -10,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from rbfoundry.controller.node.client import NodeClient
-from rbfoundry.controller.node.messages import Accepted, prefixed
+from rbfoundry.controller.node.messages import Accepted, Refused, prefixed
 from tests.controller.node.sockets import replies, take
 from tests.controller.runtime.pair import Pair, connect
 from tests.controller.runtime.rig import PATIENCE_SECONDS, Rig, numbered, socket_of, until
@@ -66,7 +67,7 @@ async def test_a_later_call_outranks_a_whole_list(tmp_path, urgent_list, urgent)
 
 @pytest.mark.parametrize("is_list", [False, True])
 async def test_an_alarm_outranks_what_has_no_room_and_does_not_wait_for_it(tmp_path, monkeypatch, is_list):
-    monkeypatch.setattr("rbfoundry.controller.node.listener._AHEAD_BYTES", 4000)
+    monkeypatch.setattr("rbfoundry.controller.node.caller._AHEAD_BYTES", 4000)
     async with Rig(tmp_path, "eager", "ab", "crash:0", window=4) as rig, socket_of(rig.nodes["a"]) as path:
         client, lines = NodeClient(path, timeout=PATIENCE_SECONDS), numbered(600)
         await to_thread(client.send, b"first", confirm=True)
@@ -116,6 +117,30 @@ async def test_the_alarms_that_a_prefix_marks_in_a_written_list_are_not_refused(
             node.send_signal(signal.SIGCONT)
             await until(lambda: len(pair.got) == len(lines))
         assert by_version(pair.events.values()) == lines
+
+
+async def test_what_is_written_behind_a_list_is_outranked_by_a_later_alarm(tmp_path):
+    async with Rig(tmp_path, "eager", "ab", "crash:0") as rig, socket_of(rig.nodes["a"]) as path:
+        bulk, alarms = (connect(Mock(socket=path), {"request": "health"}) for _ in range(2))
+        with bulk, alarms:
+            await to_thread(bulk.recv, 1), await to_thread(alarms.recv, 1)
+            requests = [request(line) for line in [*numbered(1000), b"closed"]]
+            requests[0]["more"] = 999
+            write(bulk, *requests)
+            write(alarms, request(b"open", urgent=True))
+            await until(lambda: len(rig.events["b"]) == 1002)
+        assert by_version(rig.events["b"])[-2:] == [b"closed", b"open"]
+
+
+async def test_a_list_yields_no_answer_before_the_node_has_read_its_beginning(tmp_path):
+    with socket.create_server(str(tmp_path / "s"), family=socket.AF_UNIX):
+        answers = NodeClient(tmp_path / "s", timeout=0.2).send_all([bytes(2 << 20), b"a", b"b"])
+        began = time.monotonic()
+        assert isinstance(next(answers), Refused)
+        assert time.monotonic() >= began + 0.2
+        with pytest.raises(TimeoutError) as caught:
+            next(answers)
+        assert vars(caught.value)["unanswered"] == [b"a", b"b"]
 
 
 @pytest.mark.xfail(strict=True, reason="a node lets no client in while closed ones have too much waiting")

@@ -325,6 +325,6 @@ async def test_a_stop_is_clean_while_a_client_has_yet_to_take_its_last_replies(t
 async def test_a_client_may_hang_up_while_the_node_parts_from_it():
     listener = Listener(Mock(), Mock())
     client = AsyncMock(serve=listener.part)
-    serving = listener._clients[client] = asyncio.create_task(listener._serve(client, []))
+    serving = listener._clients[client] = asyncio.create_task(listener._serve(client))
     await asyncio.wait([serving])
     assert serving.exception() is None

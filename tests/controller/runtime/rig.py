@@ -16,7 +16,8 @@ from rbfoundry.controller.config import Limits, Timing
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.node.feed import Marks
-from rbfoundry.controller.node.listener import Listener, bound
+from rbfoundry.controller.node.listener import Listener
+from rbfoundry.controller.node.stream import bound
 from testbed.certificates import Operator, unproven
 from testbed.known import source
 

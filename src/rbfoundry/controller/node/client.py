@@ -206,17 +206,24 @@ class _Exchange:
                     connection.shutdown(socket.SHUT_WR)  # It may have announced payloads that it has refused.
 
     def finish_apart(self, connection: socket.socket) -> Iterator[Answer]:
-        """Sends a list from a thread, since later calls wait for it, and may be the caller's next step."""
+        """Sends a list from a thread, since later calls wait for it, and may be the caller's next step.
+
+        Only an answer from the node shows that the list has its place, so none is yielded before that.
+        """
         answers: SimpleQueue[Answer | Exception | None] = SimpleQueue()
 
         def exchange(own: socket.socket) -> None:
+            held: deque[Answer | Exception] = deque()
             try:
                 with own:
                     for answer in self.finish(own):
-                        answers.put(answer)
+                        held.append(answer)
+                        while held and len(self._unanswered) < self._requests:
+                            answers.put(held.popleft())
             except Exception as error:
-                answers.put(error)
-            answers.put(None)
+                held.append(error)
+            for each in *held, None:
+                answers.put(each)
 
         self._is_list = True
         try:

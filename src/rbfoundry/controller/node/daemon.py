@@ -18,9 +18,10 @@ from rbfoundry.controller.controller import Controller, ControllerStopped, Remov
 from rbfoundry.controller.group import Group, Keys, record_closing
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.intake import Intake
-from rbfoundry.controller.node.listener import Listener, bound
+from rbfoundry.controller.node.listener import Listener
 from rbfoundry.controller.node.output import Output
 from rbfoundry.controller.node.printer import Printer
+from rbfoundry.controller.node.stream import bound
 from rbfoundry.core.errors import InputError
 from rbfoundry.system.durable import make_folder
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from rbfoundry.controller.controller import Controller, ControllerStopped
 from rbfoundry.controller.node.messages import UNDATED, Accepted, Refused
-from rbfoundry.controller.sending import Broadcast, Gap
+from rbfoundry.controller.sending import Broadcast
 from rbfoundry.core.errors import InputError
 
 _OVERHEAD_BYTES = 512  # the memory that a broadcast takes besides its payload, until it is answered
@@ -56,7 +56,7 @@ class Feed:
     ) -> None:
         self.lines = 0
         self._controller, self._marks, self._on_answer = controller, marks, on_answer
-        self._ahead_bytes, self.unanswered_bytes = ahead_bytes, 0
+        self._ahead_bytes, self._bytes = ahead_bytes, [0, 0]  # that are unanswered, by lane
         self._payload_room, self._in_order = payload_bytes, in_order
         self._room = asyncio.Event()
         self.writers = self._answer, self._answer if in_order else partial(self._answer)  # by lane
@@ -66,31 +66,29 @@ class Feed:
         return not self.unanswered_bytes
 
     @property
-    def is_bounded(self) -> bool:
-        return self._ahead_bytes < sys.maxsize
+    def unanswered_bytes(self) -> int:
+        return sum(self._bytes)
 
-    def has_room(self, urgent: bool = False, is_awaited: bool = False) -> bool:
-        """There is twice as much for a broadcast that another writer's must follow."""
-        if is_awaited and urgent and self._controller.sending.has_room(urgent):
-            return True
-        return self.unanswered_bytes <= self._ahead_bytes << is_awaited
+    def has_room(self, urgent: bool | None = None) -> bool:
+        """In one lane, or else in both together."""
+        taken = self.unanswered_bytes if urgent is None else self._bytes[urgent]
+        return taken <= self._ahead_bytes and self._payload_room >= 0
 
-    def add(
+    def prepare(
         self,
         payload: bytes,
         urgent: bool,
         expires_in: float | None,
         confirm: bool,
-        made: float | None = None,
-        *,
-        undated: bool = False,
-        gap: Gap | None = None,
-    ) -> None:
+        made: float | None,
+        undated: bool,
+    ) -> Broadcast | None:
+        """The caller must offer or answer the broadcast. There is none if it has been refused."""
         urgent = urgent or self._marks.is_urgent(payload)
         expires_in = self._marks.expiry_of(payload, expires_in)
         if undated and expires_in is not None:
             self.refuse(UNDATED)
-            return
+            return None
         made_ns = None if made is None else round(made * 1e9)
         try:
             broadcast = self._controller.prepare(
@@ -98,11 +96,11 @@ class Feed:
             )
         except InputError as error:
             self.refuse(str(error))
-            return
+            return None
         self.lines += 1
-        self.unanswered_bytes += len(payload) + _OVERHEAD_BYTES
+        self._bytes[urgent] += len(payload) + _OVERHEAD_BYTES
         self._payload_room -= len(payload)
-        self._controller.offer(broadcast, gap)
+        return broadcast
 
     def refuse(self, error: str) -> None:
         self.lines += 1
@@ -113,14 +111,14 @@ class Feed:
         self._ahead_bytes = sys.maxsize
         self._room.set()
 
-    async def wait_for_room(self) -> None:
-        await self._wait_for(lambda: self._ahead_bytes)
+    async def wait_for_room(self, urgent: bool | None = None) -> None:
+        await self._wait_until(lambda: self.has_room(urgent))
 
     async def wait_until_empty(self) -> None:
-        await self._wait_for(lambda: 0)
+        await self._wait_until(lambda: self.is_empty)
 
-    async def _wait_for(self, most_bytes: Callable[[], int]) -> None:
-        while self.unanswered_bytes > most_bytes() or self._payload_room < 0:
+    async def _wait_until(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
             self._room.clear()
             if not self._in_order or self._marks.urgent is not None:  # An alarm may be next in line.
                 self._controller.make_way(self.writers)
@@ -129,7 +127,7 @@ class Feed:
                     await self._room.wait()
 
     def _answer(self, broadcast: Broadcast, result: str | Exception) -> None:
-        self.unanswered_bytes -= len(broadcast.payload) + _OVERHEAD_BYTES
+        self._bytes[broadcast.urgent] -= len(broadcast.payload) + _OVERHEAD_BYTES
         self._payload_room += len(broadcast.payload)
         self._room.set()
         if isinstance(result, str):

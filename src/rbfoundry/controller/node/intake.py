@@ -141,4 +141,5 @@ class Intake:
 
     def _add(self, payload: bytes, written: float | None) -> None:
         made = None if self._marks.expiry_of(payload) is None else written
-        self._feed.add(payload, False, None, self._confirm, made, undated=written is None)
+        if one := self._feed.prepare(payload, False, None, self._confirm, made, undated=written is None):
+            self._controller.offer(one)
