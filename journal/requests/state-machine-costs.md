@@ -41,6 +41,7 @@ The steps for sizes are from one run of three versions side by side.
 | Alike requests without a network get one answer, and a replica forgets only the family that has changed | Closing from 0.26 to 0.13, and saving among arriving protocols from 0.60 to 0.45. Keeping the indexes across live runs brought that to 0.36 |
 | A closed request is only named on a page of changes, and a confirming one has no plans. Saved plans make no version | A page from 0.76 ms a request to 0.56. For sizes, half the bytes |
 | Vetting reads a verdict and balances its accounts once in place of twice, and the key's inner loops are shorter | 13.4 to 11.0 ms. Workers run the same code |
+| Jobs that prepare questions are sized by all that is open, and not by their own batch | By count, 50 batches of 80 on 504 workers make about 1,500 such jobs and writes in place of 4,000 |
 | Pricing skips the plans on the front, and takes other origins' canonical orders from the request | 152 to 79 ms a request under the profiler, on a worker with no texts. Those requests had been answered, so their own plans were among the starts |
 
 ## A task's starts

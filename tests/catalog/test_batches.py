@@ -206,6 +206,13 @@ def test_questions_are_prepared_by_as_many_workers_as_there_are(bench, workers, 
     assert [len(job.questions) for job in preparing(bench)] == sizes
 
 
+def test_questions_share_jobs_once_other_batches_fill_the_workers(bench):
+    bench.do(c.Report(bench.epoch, staff=Staff(9, 9)))
+    for name in "abcd":
+        bench.do(batches.submission(name, name, api.BatchPart((NETWORK,) * 8)))
+    assert [len(job.questions) for job in preparing(bench) if job.batch == "d"] == [4, 4]
+
+
 def test_a_page_for_a_coordinator_has_the_same_answers_as_json(bench):
     bench.offer(evidence("bracha"))
     questions = tuple(api.Question(7, ("byzantine:1",), budget, first=True) for budget in (-1, 1, 200))

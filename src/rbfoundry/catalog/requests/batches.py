@@ -90,6 +90,8 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
     unprepared = [(index, question) for index, question, prepared in new if prepared is None]
     jobs.take_slot(tables, record.engineer, len(unprepared))
     total, workers = part.first + len(part.questions) + part.more, (tables.staff.get("") or Staff()).fit
+    if tables.format >= 10:  # The workers are shared with all that is open.
+        total = max(total, tables.counts.open_requests + part.more)
     each = min(1 + total // workers, QUESTIONS_A_JOB) if workers and tables.format >= 9 else QUESTIONS_A_JOB
     _order_preparing(tables, name, record.engineer, unprepared, each)
     _admit(tables, name, (item for item in new if item[2] is not None))
