@@ -123,7 +123,7 @@ class Roles(dict[str, psutil.Process]):
         yield
         used = self._cpu() - before
         click.echo("| Role | CPU ms a request | Its children's | Peak MiB |")
-        for name in sorted(name for name, role in self.items() if role.is_running() and name[0] in "rc"):
+        for name in sorted(name for name, role in self.items() if role.is_running() and name[0] in "rcs"):
             peak = Path(f"/proc/{self[name].pid}/status").read_text().partition("VmHWM:")[2].split()[0]
             own, others = (1000 * used[name, is_own] / requests for is_own in (True, False))
             click.echo(
@@ -230,6 +230,7 @@ def main(
             crews.append(_processes.Process(target=stand_ins, args=arguments))
             crews[-1].start()
             stack.callback(crews[-1].kill)
+        roles |= {f"stand-ins-{at}": psutil.Process(crew.pid) for at, crew in enumerate(crews)}
         seconds_until(lambda: sum("stand-in" in one.name for one in single.status().workers) == workers)
         alone = [ask_alone(single, *next(singles)) for _ in range(ALONE)]
 
@@ -246,7 +247,7 @@ def main(
                 if time.time() >= began + 1 + EVERY_SECONDS * len(waits) and (one := next(singles, None)):
                     waits.append(askers.submit(ask_alone, single, *one))
                 if strike is not None and time.time() >= began + strike:
-                    for victim in crews[0], *map(roles.pop, roles.leading()):
+                    for victim in map(roles.pop, ["stand-ins-0", *roles.leading()]):
                         victim.kill()
                     strike = None
                 time.sleep(0.05)

@@ -73,7 +73,7 @@ class ScriptedTask(Task):
     async def query(self, query):
         return self.world.ask(query)
 
-    async def write_patiently(self, command):
+    async def write(self, command):
         while self.world.is_vetting:
             await _later()
         return self.world.do(command)

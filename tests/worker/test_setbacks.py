@@ -132,7 +132,8 @@ def test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers(
 
     async def run():
         healed = asyncio.Event()
-        session = Session(None, SimpleNamespace(query=lambda _: healed.wait()), Counter())
+        ledger = SimpleNamespace(followers=SimpleNamespace(reach=healed.wait))
+        session = Session(None, SimpleNamespace(query=lambda _: healed.wait(), ledger=ledger), Counter())
         asking = asyncio.create_task(session.query(c.GetCheck("k")))
         await asyncio.sleep(0.01)
         assert session.is_stalled

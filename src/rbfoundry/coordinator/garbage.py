@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 LOOK_SECONDS = 0.25
-LEAST_LIMIT_BYTES, GROWTH = 300 << 20, 1.25
+LEAST_LIMIT_BYTES, GROWTH = 400 << 20, 1.25
 ITEM_BYTES = 30 << 10
 """For each worker and request. A request on a network takes about two thirds of that."""
 LARGE = 500
@@ -28,7 +28,8 @@ async def sweep(size: Callable[[], int]) -> None:
             gc.enable()
             continue
         gc.disable()
-        if _resident_bytes() > max(limit, LEAST_LIMIT_BYTES + ITEM_BYTES * items):
+        limit = max(limit, LEAST_LIMIT_BYTES + ITEM_BYTES * items)  # A process keeps what its work has freed.
+        if _resident_bytes() > limit:
             gc.collect()
             limit = int(_resident_bytes() * GROWTH)
 

@@ -6,6 +6,7 @@ is alive by writing to the ledger, so a standby need not reach it to judge it.
 
 import asyncio
 import contextlib
+import gc
 import logging
 import math
 import socket
@@ -227,6 +228,7 @@ class Coordinator:
     def _step_down(self, epoch: int) -> None:
         _log.warning("another coordinator leads", extra={"epoch": epoch})
         self.scheduler = None
+        asyncio.get_running_loop().call_later(timing.TAKEOVER, gc.collect)  # It was full of cycles.
         self._is_leading = False
         self._informed.set()
         self._polls.release_all()

@@ -67,6 +67,13 @@ class Followers:
             for task in driver, *attempts.values():
                 task.cancel()
 
+    async def reach(self) -> None:
+        """Returns once a replica that has a leader answers. That waits in no queue, and for no log."""
+        for turn in itertools.count():
+            if (await self._survey(LOCATE_SECONDS)).keys() - {_Is.OUT}:
+                return
+            await pause(turn + 2)
+
     def close(self) -> None:
         for task in filter(None, (self._finding, *self._probes.values())):
             task.cancel()

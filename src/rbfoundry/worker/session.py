@@ -12,10 +12,9 @@ import random
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Iterable, Sequence
-from contextvars import Context
 from typing import TypeVar
 
-from rbfoundry.catalog.commands import GetChanges, GetTexts, Query, Receipt, SaveVerdicts, Write
+from rbfoundry.catalog.commands import GetTexts, Query, Receipt, SaveVerdicts, Write
 from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.cluster import timing
@@ -97,8 +96,6 @@ class Session:
     async def write(self, command: Write) -> Receipt:
         return await self._timed(self._submit(command))
 
-    write_patiently = write
-
     async def query(self, query: Query[R]) -> R:
         return await self._timed(self.catalog.query(query))
 
@@ -110,8 +107,7 @@ class Session:
 
     async def _timed(self, call: Awaitable[R]) -> R:
         self._calls.append(entry := (time.monotonic(), pace.current()))
-        # In a context of its own, the probe does not stand in a batch's queue.
-        late = asyncio.get_running_loop().call_later(timing.HOLD, self._doubt, entry[0], context=Context())
+        late = asyncio.get_running_loop().call_later(timing.HOLD, self._doubt, entry[0])
         try:
             return await call
         finally:
@@ -126,12 +122,12 @@ class Session:
             self._unanswered_since, self._probing = since, asyncio.create_task(self._probe())
 
     async def _probe(self) -> None:
-        """While the ledger answers a cheap read, a call that waits only stands in a queue.
+        """While the ledger is within reach, a call that waits only stands in a queue.
 
         Its job then counts as advancing, since a copy on another worker would only lengthen that queue.
         """
         while True:
-            await self.catalog.query(GetChanges(None, leading=False))
+            await self.catalog.ledger.followers.reach()
             self._unanswered_since = math.inf
             for _, waiting in self._calls:
                 waiting.advance()

@@ -346,7 +346,7 @@ class Task:
         if self._job.yields and all(one.has_stopped for one in self._origins.values() if one.searcher):
             self._note_saving()
         with self._stage("save"):
-            receipt = await session.write_patiently(c.OfferAll(session.stamp, offers, self._job.yields))
+            receipt = await session.write(c.OfferAll(session.stamp, offers, self._job.yields))
         if receipt.withdrawn:
             raise Unable("this worker's build has been withdrawn")
         return zip(offers, receipt.each, strict=True)

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import DEFAULT, Mock, patch
+from unittest.mock import DEFAULT, AsyncMock, Mock, patch
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.coordinator import process, timing
@@ -52,17 +52,15 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
 
 async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that_answers(monkeypatch):
     async def query(message, **_):
-        """Only the costly read waits."""
-        if isinstance(message, c.GetGroup):
-            is_queued.set()
-            await asyncio.Event().wait()
+        is_queued.set()
+        await asyncio.Event().wait()
 
     clock, is_queued, loop = Mock(monotonic=lambda: now), asyncio.Event(), asyncio.get_running_loop()
     now = loop.time()
     for module in pace, session:
         monkeypatch.setattr(module, "time", clock)
     pace.adopt(task_pace := pace.Pace())
-    worker = session.Session(Bench().stamp, SimpleNamespace(query=query), Counter())
+    worker = session.Session(Bench().stamp, SimpleNamespace(query=query, ledger=AsyncMock()), Counter())
     with patch.object(loop, "time", clock.monotonic):
         reading = asyncio.create_task(worker.query(c.GetGroup("r")))
         await is_queued.wait()
@@ -70,7 +68,7 @@ async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that
             now += 0.01
             await asyncio.sleep(0)
         _, still = task_pace.read()
-    assert not reading.done()
+        assert not (reading.done() or worker.is_stalled)
     reading.cancel()
     with suppress(asyncio.CancelledError):
         await reading

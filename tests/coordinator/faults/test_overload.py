@@ -19,9 +19,9 @@ from rbfoundry.net.followers import YIELDS
 from rbfoundry.system import timeouts
 
 
-@pytest.mark.parametrize(("size", "is_searched"), [(50_000, False), (1000, True)])
-async def test_memory_that_open_work_explains_is_not_searched_for_garbage(monkeypatch, size, is_searched):
-    rounds = iter([size] * 4)
+@pytest.mark.parametrize(("most", "is_searched"), [(50_000, False), (1000, True)])
+async def test_memory_that_open_work_explains_is_not_searched_for_garbage(monkeypatch, most, is_searched):
+    rounds = iter([most, 1000, 1000])
     monkeypatch.setattr(garbage, "LOOK_SECONDS", 0)
     monkeypatch.setattr(garbage, "_resident_bytes", lambda: 1 << 30)
     monkeypatch.setattr(garbage, "gc", collector := Mock(gc))
