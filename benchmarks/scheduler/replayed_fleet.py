@@ -152,7 +152,9 @@ def stand_ins(numbers: range, layout: Layout, log: Path, file: Path, *settings) 
         await asyncio.sleep(0.02 * (number - numbers[0]))
         catalog, coordinator = CatalogClient(layout, credentials), CoordinatorClient(layout, credentials)
         coordinator.connect()
-        host = SimpleNamespace(address=f"127.0.0.1:{number}", shard=("", 0), owner="", drop=str)
+        host = SimpleNamespace(
+            address=f"127.0.0.1:{number}", shard=("", 0), owner="", drop=str, checkpoints={}
+        )
         while True:
             stamp = await catalog.submit(c.Join(f"stand-in-{number}", secrets.token_hex(8)))
             lead = Lead((await catalog.query(c.GetChanges(None, leading=False))).ledger)

@@ -34,7 +34,7 @@ BRACHA = evidence("bracha")
 
 
 def shift(catalog, coordinator=None, epoch=1):
-    host = SimpleNamespace(address="here:1", shard=("", 0), owner="")
+    host = SimpleNamespace(address="here:1", shard=("", 0), owner="", checkpoints={})
     return process._Shift(catalog.session(), Lead("l", epoch), coordinator, host, Offload(), Path(), Policy())
 
 
