@@ -25,6 +25,9 @@ async def sweep(size: Callable[[], int]) -> None:
     while True:
         await asyncio.sleep(LOOK_SECONDS)
         if (items := size()) <= LARGE:
+            if not gc.isenabled():  # Or its first search would take all that is left for young.
+                gc.freeze()
+                gc.unfreeze()
             gc.enable()
             continue
         gc.disable()

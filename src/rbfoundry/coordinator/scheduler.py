@@ -300,7 +300,7 @@ class Scheduler:
         moment = searches.moment(len(workers.usable))
         is_adopting = self.is_adopting
         with_news = (some(searches.with_news()) for _ in range(1 if is_adopting else MAIN_SLICES))
-        for problem_id in chain(*with_news, some(searches.due())):
+        for problem_id in chain(some(searches.urgent()), *with_news, some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
         for _ in range(MAIN_SLICES):

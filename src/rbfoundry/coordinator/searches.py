@@ -66,6 +66,8 @@ class Searches:
         self._loading: dict[ProblemId, set[str]] = {}
         """How many searches with jobs each engineer waits for, and the engineers of each of those."""
         self._stirred, self._timers = KeyedQueue[ProblemId](), KeyedQueue[ProblemId]()
+        self._urgent = KeyedQueue[ProblemId]()
+        """Those of both queues that a single request waits for stand in this one too, by time."""
         self._ready = KeyedQueue[str]()
         """For a request that needs nothing more, when the ledger is next asked to close it."""
         self._asked: dict[str, int] = {}
@@ -179,6 +181,8 @@ class Searches:
         """It has news. Engineers take turns, so nobody waits for the review of another's flood."""
         self.active[search.id] = search
         search.stir(self.now)
+        if search.waiters.has_single:
+            self._urgent.advance(search.id, self.now)
         if search.id not in self._stirred.ranks:
             if not self._stirred:
                 self._stirs.clear()
@@ -249,6 +253,9 @@ class Searches:
     def has_news(self) -> bool:
         return bool(self._stirred) or (bool(self._timers) and self._timers.lowest <= self.now)
 
+    def urgent(self) -> Iterator[ProblemId]:
+        return self._urgent.take(self.now)
+
     def with_news(self) -> Iterator[ProblemId]:
         return self._stirred.take()
 
@@ -264,6 +271,7 @@ class Searches:
         search = self.active[problem_id]
         self._timers.put(problem_id, self.now + timing.STALL)  # In case this raises.
         self._stirred.discard(problem_id)
+        self._urgent.discard(problem_id)
         search.settle(self.clock)
         left, wants = search.review(moment, self._note_ready), self._wants(search, moment)
         self._backlog.want(problem_id, wants)
@@ -275,14 +283,16 @@ class Searches:
         if search.is_over and not wants and problem_id not in self._improving:
             del self.active[problem_id]
             self._stirred.discard(problem_id)
+            self._urgent.discard(problem_id)
             self.atlas.note_over(search, self.active)
         elif search.is_timed:
             self._review_soon(search, left)
 
     def _review_soon(self, search: Search, left: float = math.inf) -> None:
-        pause = min(left, len(self._timers) / REVIEWS_A_SECOND, (self.now - search.stirred_at) * PAUSE_SHARE)
-        pause = max(pause, SHORTEST_PAUSE, min(len(search.waiters), MOST_REVIEWED) / REVIEWS_A_SECOND)
-        self._timers.advance(search.id, self.now + pause)
+        least = max(SHORTEST_PAUSE, min(len(search.waiters), MOST_REVIEWED) / REVIEWS_A_SECOND)
+        most = min(left, (self.now - search.stirred_at) * PAUSE_SHARE)
+        for queue in (self._timers, self._urgent) if search.waiters.has_single else (self._timers,):
+            queue.advance(search.id, self.now + max(least, min(most, len(queue) / REVIEWS_A_SECOND)))
 
     def _wants(self, search: Search, moment: Moment) -> list[Want]:
         """Its jobs take the turns of that one of its engineers who waits for the fewest others."""

@@ -146,3 +146,18 @@ def test_a_worker_whose_writes_wait_gets_a_bounded_number_of_tasks():
     batch(world, networks)
     world.run(25)
     assert 2 <= len(world.orders["w0"].jobs) <= MOST_TASKS + 1
+
+
+def test_a_single_requests_size_is_reviewed_before_those_of_batches():
+    world = World(0)
+    for number in range(20):
+        question = api.Question(7 + number % 9, (f"crash:{1 + number // 9}",), 100)
+        world.do(batches.submission(f"b{number}", f"engineer-{number}", api.BatchPart((question,))))
+    world.submit("single")
+    world.run(0)
+    searches = world.scheduler.searches
+    for search in list(searches.active.values()):
+        searches.stir(search)
+    assert len(searches.active) > 20 and list(searches.urgent()) == [
+        searches.of(searches.requests["single"]).id
+    ]

@@ -7,12 +7,12 @@ tasks.
 
 A request stands in a line (lines.py), and has a stake at each of its origins (stakes.py). Events only record
 what has happened, and stir the requests concerned. A review then reads each stake's state, and works out from
-it all that the request needs. Single requests are reviewed before those of batches.
+it all that the request needs. Single requests and those of batches take turns at reviews.
 """
 
 import math
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from itertools import chain, islice
 
 from rbfoundry.catalog.atlas.problems import aim_began
 from rbfoundry.catalog.records import (
@@ -282,9 +282,10 @@ class Groups:
 
     def reviews(self) -> Iterator[None]:
         """Each step brings one request up to date."""
-        for request_id in chain(*(due.take(self.clock) for due in self._due)):
-            self._review(self.open[request_id])
-            yield
+        while self.has_news:
+            for request_id in chain(*(islice(due.take(self.clock), 1) for due in self._due)):
+                self._review(self.open[request_id])
+                yield
 
     def _review(self, group: Group) -> None:
         record, needs, to_price = group.record, dict[ProblemId, tuple[Urgency, Need | None]](), []

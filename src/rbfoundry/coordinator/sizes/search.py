@@ -14,6 +14,7 @@ It outlasts its requests, so that idle workers improve its front and finish its 
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -244,9 +245,10 @@ class Search:
         if self._is_time_to_save(moment):
             self._saved_at = self.record.effort
             owe(self.candidates)
+        lead_of = cache(partial(self.family.lead_of, self))
         for waiter in self.waiters.to_review():
             waiter.review = self._reviews
-            assess(self, waiter, moment)
+            assess(self, waiter, moment, lead_of)
             self.waiters.file(waiter, self.answers(waiter.question))
             if waiter.phase is Phase.READY:
                 on_ready(waiter.record.id)

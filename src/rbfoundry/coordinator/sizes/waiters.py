@@ -47,6 +47,11 @@ class Waiters(dict[str, Waiter]):
             return self.values()
         return [self[kind.first] for kind in self._kinds.values()]
 
+    @property
+    def has_single(self) -> bool:
+        """Whether any is no part of a batch."""
+        return not all(is_bulk for _, is_bulk in self._lines)
+
     def any_reviewed_by(self, review: int) -> bool:
         """Whether any has had no later review than that one."""
         return any(line.lowest[0] <= review for line in self._lines.values())

@@ -1,7 +1,7 @@
 """Where one request stands in the search of its size, and which proofs and live runs it waits for. Pure."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -21,7 +21,10 @@ if TYPE_CHECKING:
     from rbfoundry.coordinator.sizes.search import Search
 
 
-def assess(search: "Search", waiter: Waiter, moment: Moment) -> None:
+def assess(
+    search: "Search", waiter: Waiter, moment: Moment, lead_of: Callable[[int], "Search | None"]
+) -> None:
+    """`lead_of` gives, for a limit on steps, the smaller size that is searched in this one's place."""
     question, now, has_answer = waiter.question, moment.clock, search.answers(waiter.question)
     lefts = [(one, seconds_left(search, waiter, one, moment.roomy)) for one in goals(question, search.costs)]
     lefts.append((question, search.progress.left_for_lost(question, has_answer)))
@@ -40,7 +43,7 @@ def assess(search: "Search", waiter: Waiter, moment: Moment) -> None:
         waiter.phase = Phase.PROVING if waits else Phase.READY
     may_follow = question.seconds is None and not (moment.roomy or search.progress.lost)
     follows = may_follow and waiter.goals and waiter.left < math.inf
-    lead = search.family.lead_of(search, aim_of(waiter.goals[0])) if follows else None
+    lead = lead_of(aim_of(waiter.goals[0])) if follows else None
     waiter.lead, waiter.runs = lead.id if lead else None, []
     _confirm(search, waiter, moment)
 
