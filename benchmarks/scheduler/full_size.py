@@ -89,7 +89,8 @@ def burst(clients: Sequence[Client], count: int, seconds: float) -> None:
         batches = [batch.id for batch in pool.map(Client.submit_batch, clients, parts)]
         click.echo(f"{count} requests without networks were saved in {time.monotonic() - began:.1f} s")
         time.sleep(seconds)
-        left = sum(batch.cancelled for batch in pool.map(Client.cancel_batch, clients, batches))
+        left = clients[0].status().counts.open_requests
+        list(pool.map(Client.cancel_batch, clients, batches))
     click.echo(f"{left} were left after {seconds:g} s more, and {clients[0].status().counts.proven} proven")
 
 

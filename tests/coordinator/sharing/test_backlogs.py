@@ -156,8 +156,8 @@ def test_a_single_requests_size_is_reviewed_before_those_of_batches():
     world.submit("single")
     world.run(0)
     searches = world.scheduler.searches
-    for search in list(searches.active.values()):
-        searches.stir(search)
+    for one in list(searches.active.values()):
+        searches.stir(one)
     assert len(searches.active) > 20 and list(searches.urgent()) == [
         searches.of(searches.requests["single"]).id
     ]
