@@ -289,9 +289,9 @@ class Scheduler:
         self.groups.clock, self.groups.workers = searches.clock, len(workers.usable)
         self._unspent, self._planned, self.is_behind = 0.0, False, False
 
-        def some(steps: Iterable[T]) -> Iterator[T]:
-            end = object()
-            for step in limit(chain(steps, [end])):
+        def some(steps: Iterable[T], slices: int = 1) -> Iterator[T]:
+            marked = chain(steps, [end := object()])
+            for step in chain.from_iterable(limit(marked) for _ in range(slices)):
                 if step is end:
                     return
                 yield step
@@ -299,15 +299,13 @@ class Scheduler:
 
         moment = searches.moment(len(workers.usable))
         is_adopting = self.is_adopting
-        with_news = (some(searches.with_news()) for _ in range(1 if is_adopting else MAIN_SLICES))
-        for problem_id in chain(some(searches.urgent()), *with_news, some(searches.due())):
+        with_news = some(searches.with_news(), 1 if is_adopting else MAIN_SLICES)
+        for problem_id in chain(some(searches.urgent()), with_news, some(searches.due())):
             searches.review(problem_id, moment)
             self._staffing.advise(problem_id)
-        for _ in range(MAIN_SLICES):
-            deque(some(self.groups.reviews()), 0)
+        deque(some(self.groups.reviews(), MAIN_SLICES), 0)
         searching = searches.is_searching
-        visits = (some(workers.to_visit.take(now)) for _ in range(MAIN_SLICES if is_adopting else 1))
-        for name in chain(*visits):
+        for name in some(workers.to_visit.take(now), MAIN_SLICES if is_adopting else 1):
             self._visit(workers[name])
         idle = 0 if searching or self.backlog.stored else max(1, len(workers.usable) // 4)
         self.groups.practice.plan(now, idle, searches.generation)
@@ -324,32 +322,24 @@ class Scheduler:
             searches.stir(search)
         searches.improve(searches.atlas.improving() if may_improve and not searching else ())
         was_behind, self.is_behind = self.is_behind, False
-        searchers = self._searchers()
-        for _ in range(MAIN_SLICES):
-            self.is_behind = False
-            deque(some(self._shares.balance(searchers, now)), 0)
-            if not self.is_behind:
-                break
+        deque(some(self._shares.balance(searchers := self._searchers(), now), MAIN_SLICES), 0)
         self._staffing.follow_shares()
         # How a group is divided depends on its line's whole share, and on the tasks that workers bring along.
         is_sharing = self.is_behind and self._shares.total < searchers
         if not (is_sharing or (is_adopting and now < self._began + 2 * timing.LATE)):
-            for _ in range(MAIN_SLICES):
-                deque(some(placing.place_tasks(self.groups, self._shares.given, bool(searches.needed))), 0)
+            tasks = placing.place_tasks(self.groups, self._shares.given, bool(searches.needed))
+            deque(some(tasks, MAIN_SLICES), 0)
         self.is_behind |= was_behind
 
-        ordered = filter(None, map(workers.get, chain(*(some(workers.to_order.take()) for _ in range(2)))))
+        ordered = filter(None, map(workers.get, some(workers.to_order.take(), MAIN_SLICES)))
         reordered = [worker for worker in ordered if self._reorder(worker)]
         self._planned, self.is_behind = True, self.is_behind or searches.has_news or self.groups.has_news
         return reordered
 
     def hold(self, worker: WorkerRecord) -> float:
         """How long its poll may wait for news. A search gains workers only as their effort is reported."""
-        most = timing.HOLD if worker.jobs else timing.quiet_hold(timing.IDLE_HOLD, len(self.workers))
-        # A batch's proof has a budget. Of its other jobs, only the end is news, and that ends the poll.
-        jobs = [order.job for order in worker.jobs.values()]
-        if jobs and all(self.backlog.is_bulk(job.id) and not isinstance(job, ProveJob) for job in jobs):
-            most = timing.quiet_hold(timing.HOLD, len(self.workers))
+        most = timing.quiet_hold(timing.HOLD if worker.jobs else timing.IDLE_HOLD, len(self.workers))
+        most = timing.HOLD if worker.routine() is None else most  # Of routine jobs, only the end is news.
         searching = len(self.workers) if self.is_adopting else self._shares.total
         return min(most, timing.hold(timing.SHORTEST_HOLD, searching)) if worker.search else most
 
