@@ -37,7 +37,7 @@ PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
 PLAN_GAP, LONGEST_PLAN_GAP = 20e-6, 0.01
 """The least time between two plans that have finished their work, for each worker and in all."""
-LISTED_A_SECOND = 1000
+LISTED_A_SECOND = 600
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 
 _SENDERS = {

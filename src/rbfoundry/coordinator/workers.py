@@ -174,12 +174,14 @@ class WorkerRecord:
         self.orders, self.number = orders, number
 
     def _is_spent(self, order: JobOrder) -> bool:
-        """Whether it is done, with a report that a new coordinator could hear again without harm."""
+        """Whether it is done or soon ends by itself, and a new coordinator could hear of it without harm."""
+        if order.yields and isinstance(order.job, LiveJob | PrepareJob):
+            return True  # The ledger's news of its end often overtakes the worker's.
         report = self.poll.jobs.get(order.job.id) if self.poll else None
         if not (report and report.done and report.handed == order.handed):
             return False
         has_effort = any(turn.effort.cpu_seconds for turn in report.turns)
-        return isinstance(order.job, LiveJob | PrepareJob | TaskJob) and not has_effort
+        return isinstance(order.job, LiveJob | TaskJob) and not has_effort
 
     def is_ready(self, now: float, lateness: float = timing.LATE) -> bool:
         """One that is not keeps its orders, but nothing counts on it."""
