@@ -1,13 +1,13 @@
-# A backlog makes coordinators refuse calls with "no quorum"
+# A backlog made coordinators refuse calls with "no quorum"
 
-Status: open
+Status: fixed
 
 Rank 2. Found by the testing of release 0.8.0 at full size.
 
-**How it showed.** With 4,000 requests on networks in batches, 500 stand-in workers and five sound replicas, 37 to 65% of single calls got 503. That load has not been run again since the pages of changes grew.
+**How it showed.** With 4,000 requests on networks in batches, 500 stand-in workers and five sound replicas, 37 to 65% of single calls got 503.
 
-**Cause.** A token is tested only after a recent page of changes has been read, and the call waits 2 s for that. The page [queues at the leader](batches-hold-up-others.md), and on the active coordinator it counts only once the scheduler has taken all of it in.
+**Cause.** A token is tested only after a recent read of the revocations, and the call waits 2 s for that. They came with the page of changes. That page [queued at the leader](batches-hold-up-others.md), and on the active coordinator it counted only once the scheduler had taken all of it in.
 
-**A fix, not built.** Read revocations with a small query of their own, which the leader answers first.
+**Fix.** A page's revocations count as soon as it arrives. Whenever they are half a second old, a loop of its own reads them with a small query, which the leader answers in its first lane.
 
-**Test.** `test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog` in [test_open_under_load.py](../../tests/coordinator/faults/test_open_under_load.py) is expected to fail. It holds the scheduler within one page.
+**Test.** `test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog` in [test_open_under_load.py](../../tests/coordinator/faults/test_open_under_load.py) holds the scheduler within one page.

@@ -1,13 +1,13 @@
-# One question of the wrong form stops its whole batch
+# One question of the wrong form stopped its whole batch
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of clients in release 0.8.0.
 
-**How it showed.** A misspelt `prefer` at index 70 of 100 raised `InputError`, and no question was answered.
+**How it showed.** A misspelt `prefer` at index 70 of 100 raised `InputError`, and no question was answered. So did a number of the wrong type, and a question of over 1 MiB.
 
-**Cause.** A part is decoded as a whole.
+**Cause.** A part was encoded and decoded as a whole.
 
-**Fix.** None yet. The server must decode each question by itself, and the client needs a stand-in for one that it cannot send.
+**Fix.** The coordinator decodes each question by itself, and refuses only the one that it cannot read. If the client cannot send a question, it sends the reason in its place, and that becomes the refusal. This includes a limit that is not finite, for which `submit_batch` used to raise.
 
-**Tests.** `test_a_question_of_the_wrong_form_is_refused_alone` in [test_client_mistakes.py](../../tests/web/test_client_mistakes.py), expected to fail.
+**Test.** `test_a_question_of_the_wrong_form_is_refused_alone` in [test_client_mistakes.py](../../tests/web/test_client_mistakes.py) has eight kinds of mistake.

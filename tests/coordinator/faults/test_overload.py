@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import time
+import weakref
 from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -65,3 +66,18 @@ async def test_a_part_that_is_sent_again_while_it_waits_is_one_command_and_parts
     await asyncio.sleep(0)
     is_saving.set()
     assert await waiting == ["b0", "his"] and commands == [(name, True) for name in [*names, "his"]]
+
+
+async def test_a_read_leaves_no_cycle_that_holds_its_reply():
+    async def query(*_):
+        return {"a page"}
+
+    service = Service.__new__(Service)
+    service._catalog = SimpleNamespace(query=query)
+    gc.disable()
+    try:
+        reply = weakref.ref(await asyncio.create_task(service._call(c.GetTotals())))
+        await asyncio.sleep(0)
+        assert reply() is None
+    finally:
+        gc.enable()
