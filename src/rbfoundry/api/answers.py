@@ -6,9 +6,10 @@ from operator import add, sub
 from typing import Any, Literal
 
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from rbfoundry.api.questions import Question
+from rbfoundry.core.network_file import parse_network
 from rbfoundry.core.problem import Problem, serving
 
 Outcome = Literal["found", "impossible", "none-found"]
@@ -74,9 +75,35 @@ class LiveRun(Struct, frozen=True):
             "ledger_format" not in self.report or self.rigour < Rigour.FULL
         )
 
+    def for_nodes(self, nodes: tuple[str, ...]) -> "LiveRun":
+        """As the run of a network with the same design. `ran_as` then has the names that its logs use."""
+        ran, prices = self.report.get("nodes", nodes), self.report.get("prices", {})
+        if tuple(ran) == nodes:
+            return self
+        prices = {own: prices[name] for own, name in zip(nodes, ran, strict=True) if name in prices}
+        return replace(self, report={"ran_as": ran} | self.report | {"nodes": list(nodes), "prices": prices})
+
+    def of_plan(self, ranked: Problem, source: str) -> "LiveRun | None":
+        """This run under the nodes' names in `ranked`, if it tried that plan on such a network."""
+        listed = self.report.get("plans", ())
+        if "design" not in self.report:
+            return self if self.plan_name(ranked, source) in listed else None
+        for nodes in tuple(self.report["nodes"]), parse_network(ranked.network_text).nodes:
+            is_alike = (
+                set(nodes) == set(ranked.ranks) and ranked.ranked(nodes).design == self.report["design"]
+            )
+            if is_alike and self.placed_name(nodes, ranked.ranks, source) in listed:
+                return self.for_nodes(nodes)
+        return None
+
+    @staticmethod
+    def placed_name(nodes: tuple[str, ...], ranks: tuple[str, ...], source: str) -> str:
+        """How a report lists a plan that it ran. A key would not do, since it does not place the ranks."""
+        return sha256(f"{[*map(nodes.index, ranks)]}\n{source}".encode()).hexdigest()[:16]
+
     @staticmethod
     def plan_name(ranked: Problem, source: str) -> str:
-        """How a report lists a plan that it ran. A key would not do, since it names no node or link."""
+        """How a report that names no `design` lists it."""
         named = serving(ranked.from_origin(ranked.ranks[0]).id)[-1], *ranked.ranks, source
         return sha256("\n".join(named).encode()).hexdigest()[:16]
 

@@ -1,5 +1,6 @@
 """What a search is asked to solve: a group, its faults, its links and the origin. Knows nothing of limits."""
 
+import json
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
@@ -197,6 +198,16 @@ class Problem:
         if self.is_threshold:
             return [self]
         return [self.from_origin(node) for node in parse_network(self.network_text).nodes]
+
+    @property
+    def design(self) -> str:
+        """A digest of its links and of each fault model, by rank: all that a live run takes from it."""
+        network, adversary = self._read()
+        models = [
+            (model.fault, [(sorted(term.units), term.spans, term.transits) for term in model.terms])
+            for model in adversary.models
+        ]
+        return sha256(json.dumps([models, network.links]).encode()).hexdigest()[:32]
 
     @property
     def digest(self) -> str:

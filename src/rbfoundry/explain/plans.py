@@ -46,8 +46,10 @@ def run_in_words(request: Request) -> str:
     covered = run.report.get("placements_covered")
     count, n = len(request.plans), request.question.n
     origins = "every origin" if count == n else f"{count} of the {n} nodes"
-    return f"Both checkers have proved each plan. Their live run, from {origins}, was {run.outcome}" + (
-        f", and covered {counted(covered, 'placement')} of faults." if covered else "."
+    return (
+        f"Both checkers have proved each plan. Their live run, from {origins}, was {run.outcome}"
+        + (f", and covered {counted(covered, 'placement')} of faults." if covered else ".")
+        + " It ran on the same network under other nodes' names." * ("ran_as" in run.report)
     )
 
 

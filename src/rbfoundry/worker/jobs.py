@@ -138,7 +138,8 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
         raise Unable(f"the run did not finish: {report['reason']}")
     report["ledger_format"] = FORMAT_VERSION  # The catalog counts no confirmation by an earlier release.
     if not job.problem.is_threshold:
-        report["plans"] = [api.LiveRun.plan_name(job.problem.ranked(ranks), text) for ranks, text in given]
+        report["design"] = job.problem.design
+        report["plans"] = [api.LiveRun.placed_name(job.problem.ranks, *plan) for plan in given]
     result = api.LiveRun(report["outcome"], session.stamp.worker, str(folder), time.time(), report)
     # Once it has a result, which may be a violation, that is saved even if the job is taken away.
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))

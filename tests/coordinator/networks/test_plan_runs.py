@@ -1,5 +1,7 @@
 """The live run that confirms the answer to a request on a network, in the scheduler and a real catalog."""
 
+import re
+
 import pytest
 
 from rbfoundry import api
@@ -58,6 +60,30 @@ def test_equal_answers_share_a_run_but_other_links_or_origins_get_their_own():
         assert world.outcomes(name) == {None}
         world.end_run()
         assert world.outcomes(name) == {"confirmed"} and world.request(name).closed
+
+
+def test_answers_that_differ_only_in_names_share_a_run_and_say_so():
+    world, own = Held(), [name.replace("a", "z").replace("b", "y") for name in LOCAL]
+    renamed = re.sub(r"\b[ab][1-4]\b", lambda name: own[LOCAL.index(name[0])], PAIR)
+    world.solved()
+    world.search("renamed", renamed)
+    world.run(policy.TURN + 2)
+    world.release |= {"nodes": list(LOCAL), "prices": dict(zip(LOCAL, range(8), strict=True))}
+    world.end_run()
+    assert world.counts.live_runs == 1 and world.request("renamed").closed
+    first, second = (world.request(name).plans[0].proof.live.report for name in ("first", "renamed"))
+    assert "ran_as" not in first and second["ran_as"] == first["nodes"] == list(LOCAL)
+    assert second["nodes"] == own and second["prices"] == dict(zip(own, range(8), strict=True))
+
+
+def test_the_same_placements_under_other_fault_models_get_a_run_of_their_own():
+    """Each model has its own storm."""
+    world = Held()
+    world.solved()
+    world.end_run()
+    world.search("spelt", faults=("byzantine:1", "crash:0"))
+    world.run(policy.TURN + 2)
+    assert world.running().problem.faults == ("byzantine:1", "crash:0")
 
 
 def test_a_new_coordinator_finishes_the_run_without_searching_again():

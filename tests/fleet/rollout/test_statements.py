@@ -38,6 +38,27 @@ def test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network(desk, is
     write(desk, code=0 if is_its_own else 20)
 
 
+@pytest.mark.parametrize("change", [None, "price", "ranks"])
+def test_a_dossier_cites_a_run_under_other_names_only_of_the_same_design_and_plans(desk, change):
+    desk.roll()
+    edit("out/moor/record-1.json", "ledger_format", "drills")
+    [request] = (one for one in desk._requests.values() if one.plans)
+    network = request.question.network
+    network = re.sub(r"price = (\d+)", r"price = 1\1", network) if change == "price" else network
+    problem = replace(request.question, network=network).problem()
+    places = problem.ranks[::-1] if change == "ranks" else problem.ranks
+    report = {
+        "ledger_format": 10,
+        "design": problem.design,
+        "nodes": [f"twin-{name}" for name in problem.ranks],
+        "plans": [api.LiveRun.placed_name(places, plan.ranks, plan.source) for plan in request.plans],
+    }
+    run, show = api.LiveRun("confirmed", "w", "runs/2", 0, report), desk.show
+    desk.show = lambda key: replace(show(key), live=(run,))
+    write(desk, code=20 if change else 0)
+    assert (f"by the names twin-{problem.ranks[0]}" in Path("dossier.html").read_text()) == (not change)
+
+
 def test_plans_of_an_earlier_tariff_are_cited_with_their_new_run_under_it(desk):
     desk.roll()
     edit("out/moor/record-1.json", "ledger_format", "drills")

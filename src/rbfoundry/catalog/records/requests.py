@@ -69,6 +69,8 @@ class Origins(Record, frozen=True):
     """The checker's build that worked them out. Its code lists placements and applies the theorems."""
     aim: int | None = None
     """Names the limits whose effort is the request's. None if all limits share one search, as for a size."""
+    design: str = ""
+    """Answers with one design and the same plans share a live run. Before format 10 there was none."""
 
     @property
     def is_signed(self) -> bool:

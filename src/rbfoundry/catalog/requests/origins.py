@@ -77,6 +77,7 @@ def prepared(question: api.Question) -> Prepared:
             assumes=problem.assumption,
             build=build_id(),
             aim=aim_of(question),
+            design=problem.design,
         ),
     )
 

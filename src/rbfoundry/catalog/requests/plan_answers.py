@@ -60,7 +60,7 @@ def has_untried(tables: Tables, fronts: Fronts, record: RequestRecord) -> bool:
 
 
 def likeness(tables: Tables, fronts: Fronts, record: RequestRecord) -> None:
-    """Each has its own names, and so its own live run."""
+    """Each has its own names."""
 
 
 def drawn(fronts: Fronts, record: RequestRecord) -> RequestRecord:
@@ -103,11 +103,11 @@ def standing(tables: Tables, record: RequestRecord) -> list[Origin]:
 
 
 def live_jobs(tables: Tables, fronts: Fronts, record: RequestRecord) -> list[LiveJob]:
-    """One run, in which every origin that has a plan broadcasts. A repeated answer has the same."""
+    """One run, in which every origin that has a plan broadcasts. Like answers have the same."""
     if record.question.live is False or _is_outdated(tables, record):
         return []
     origins, key_of = standing(tables, record), partial(proofs.key_of_plan, tables)
-    if not (origins and runs.next_attempt(tables, key := runs.key_of_plans(origins))):
+    if not (origins and runs.next_attempt(tables, key := runs.key_of_plans(record.origins, origins))):
         return []
     texts = tuple(RunText(o.plan.digest, key_of(o.plan.digest), o.ranks) for o in origins if o.plan)
     problem = ranked(record, record.origins.nodes)
@@ -201,7 +201,8 @@ def view(tables: Tables, fronts: Fronts, record: RequestRecord, request: api.Req
         if record.outcome == "impossible":
             record = replace(record, outcome="none-found", reason=UNBOUNDED)
     origins, proven = record.origins, standing(tables, record)
-    live = proofs.latest_run(tables, runs.key_of_plans(proven), record.rigour)
+    live = proofs.latest_run(tables, runs.key_of_plans(origins, proven), record.rigour)
+    live = live and live.for_nodes(origins.nodes)
     names = {origin.name for origin in proven}
     proof_of, faults = partial(proofs.proof_of, tables), " or ".join(record.question.faults)
     shown, retracted = list[api.Plan](), dict[str, None]()

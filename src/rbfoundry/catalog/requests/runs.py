@@ -1,7 +1,7 @@
 """Live runs: which one an answer needs, queueing it, and saving its result.
 
 A protocol's run is kept under its key. A run of plans opens only the links that exist and adds their delays,
-so it has a key of its own, made of all its plans with their problems and ranks.
+so it has a key of its own, made of its network's design and of all its plans with their problems and ranks.
 """
 
 from collections.abc import Iterator, Sequence
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog.atlas import proofs
 from rbfoundry.catalog.commands import SaveLive
-from rbfoundry.catalog.records import LiveJob, Models, Origin, RunText, text_digest
+from rbfoundry.catalog.records import LiveJob, Models, Origin, Origins, RunText, text_digest
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts.disputes import dispute
 from rbfoundry.catalog.verdicts.standing import live_name
@@ -32,9 +32,11 @@ def of_protocol(digest: str, keys: Sequence[str], models: Models) -> Iterator[Li
         yield LiveJob(live_job_id(key), key, Problem.of_models((model,)), (RunText(digest, key),))
 
 
-def key_of_plans(origins: Sequence[Origin]) -> str:
-    lines = (f"{o.problem_id} {o.plan.digest} {','.join(o.ranks)}" for o in origins if o.plan)
-    return text_digest("\n".join(["live run", *sorted(lines)]))
+def key_of_plans(asked: Origins, served: Sequence[Origin]) -> str:
+    """A run numbers its nodes by their places in the file, so their names need be no part of its key."""
+    name = {node: str(place) if asked.design else node for place, node in enumerate(asked.nodes)}.__getitem__
+    lines = (f"{o.problem_id} {o.plan.digest} {','.join(map(name, o.ranks))}" for o in served if o.plan)
+    return text_digest("\n".join([f"live run{asked.design}", *sorted(lines)]))
 
 
 def next_attempt(tables: Tables, key: str) -> int:

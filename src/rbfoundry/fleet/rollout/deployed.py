@@ -50,10 +50,8 @@ def as_plans(
 
 def latest_run(report: api.KeyReport | None, source: str, under: Model | Problem) -> api.LiveRun | None:
     runs = [run for run in (report.live if report else ()) if not run.is_outdated]
-    if runs and isinstance(under, Problem):
-        name = api.LiveRun.plan_name(under, source)
-        runs = [run for run in runs if name in run.report.get("plans", ())]
-    return next(reversed(runs), None)
+    own = (run.of_plan(under, source) if isinstance(under, Problem) else run for run in reversed(runs))
+    return next(filter(None, own), None)
 
 
 def latest_runs(
