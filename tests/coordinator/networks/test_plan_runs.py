@@ -9,6 +9,7 @@ from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, task_id
 from rbfoundry.coordinator import policy
 from rbfoundry.ledger.application import Rejected
+from tests.coordinator.for_batches import batch
 from tests.coordinator.for_networks import DEAR, GOOD, LOCAL, PAIR, Networked, everywhere, price
 
 
@@ -74,6 +75,21 @@ def test_answers_that_differ_only_in_names_share_a_run_and_say_so():
     first, second = (world.request(name).plans[0].proof.live.report for name in ("first", "renamed"))
     assert "ran_as" not in first and second["ran_as"] == first["nodes"] == list(LOCAL)
     assert second["nodes"] == own and second["prices"] == dict(zip(own, range(8), strict=True))
+
+
+def test_the_run_that_a_single_request_shares_with_a_batch_closes_it_at_once():
+    world = Held()
+    batch(world, [PAIR.replace("a1", "c")])
+    world.find_plan(GOOD)
+    world.run(2 * policy.TURN)
+    job = world.running()
+    world.search("single", engineer="bob")
+    world.run(policy.TURN + 2)
+    assert world.request("single").state == "confirming" and world.running() == job
+    world.save_run(job)
+    assert world.request("single").closed
+    world.run(2)
+    assert (world.counts.open_requests, world.counts.live_runs) == (0, 1)
 
 
 def test_the_same_placements_under_other_fault_models_get_a_run_of_their_own():

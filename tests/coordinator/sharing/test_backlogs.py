@@ -105,7 +105,8 @@ def test_single_requests_are_reviewed_before_batches():
     assert groups.open["single"].phase is not None
 
 
-def test_a_single_requests_live_run_does_not_wait_for_those_of_batches():
+def test_a_single_requests_live_run_does_not_wait_for_those_of_batches(monkeypatch):
+    monkeypatch.setattr("rbfoundry.core.problem.Problem.design", property(lambda one: one.ranks[0]))
     world = Networked(1)
     world.solved()
     world.quick = (ProveJob, Pricing)

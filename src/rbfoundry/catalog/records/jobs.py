@@ -40,7 +40,7 @@ class LiveJob(Job, frozen=True):
     texts: tuple[RunText, ...]
     attempt: int = 1
     request: str = ""
-    """On a network, the first request that needed it."""
+    """On a network, the request that its result closes at once. A single one goes before a batch's."""
 
 
 class CheckJob(Job, frozen=True):

@@ -126,6 +126,8 @@ def stays_open(tables: Tables, answer: RequestRecord, awaited: list[LiveJob]) ->
     elif awaited:
         runs.order(tables, awaited, answer.bulk)
         resume(tables, awaited[0].id)
+        if answer.origins.design and not answer.bulk:
+            runs.take_from_batch(tables, awaited[0])
         record = replace(answer, state="confirming", origins=replace(answer.origins, run=awaited[0].id))
     else:
         return False

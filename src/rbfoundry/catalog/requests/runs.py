@@ -51,6 +51,16 @@ def order(tables: Tables, lacking: Sequence[LiveJob], is_bulk: bool = False) -> 
             enqueue(tables, replace(job, attempt=next_attempt(tables, job.key)), is_bulk)
 
 
+def take_from_batch(tables: Tables, job: LiveJob) -> None:
+    """The news of a batch's run would reach a single request only after all other news of batches."""
+    if isinstance(queued := tables.jobs[job.id], LiveJob) and _is_for_batch(tables, queued):
+        enqueue(tables, replace(queued, request=job.request))
+
+
+def _is_for_batch(tables: Tables, job: LiveJob) -> bool:
+    return tables.batch_open.has(f"{job.request.rpartition('.')[0]}/{job.request}")
+
+
 def save(tables: Tables, command: SaveLive) -> str:
     """Of two runs with one number, the first counts, unless it did not finish. A violation always does.
 
@@ -78,7 +88,7 @@ def save(tables: Tables, command: SaveLive) -> str:
             tables.plan_runs.put(plan, [*listed, key])
     if not isinstance(job := tables.jobs.get(live_job_id(key)), LiveJob):
         return ""
-    is_bulk = tables.batch_open.has(f"{job.request.rpartition('.')[0]}/{job.request}")
+    is_bulk = _is_for_batch(tables, job)
     if attempt := next_attempt(tables, key):
         enqueue(tables, replace(job, attempt=attempt), is_bulk)
     else:
