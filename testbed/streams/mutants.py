@@ -445,4 +445,12 @@ _add("2 hearsay crowds out the running stream", "a_start_whose_stream_is_paced_g
      _LISTING + "on_listed", "each is not waiting", "True")
 _add("1 a blank folder ends a stream at once", "a_feigned_blank_folder_has_no_broadcast_refused",
      _OPENING + "_has_ended", "is_overtaken and ", "False and ")
+_add("1 a lost folder's word still counts",
+     "what_a_lost_folder_has_said_counts_no_more_once_its_successor_is_up",
+     _LISTING + "is_superseded", "", "return False")
+_add("1 any answers stand in for an absent peer",
+     "an_emptied_member_catches_up_with_what_was_passed_before_its_stream_was_listed",
+     "starting.witnesses:Witnesses.awaited", "self._informed - unsure", "self.heard.keys() - unsure")
+_add("1 a blank folder awaits every peer", "an_emptied_member_recovers_beside_a_dead_peer_under_crash_faults",
+     "starting.witnesses:Witnesses.ask_again", "", "return []")
 # fmt: on

@@ -360,3 +360,54 @@ def a_uniform_delivery_does_not_rest_on_a_vote_that_nobody_has_heard():
         world.note_recoveries()
         world.kill("a")
         world.rest()
+
+
+def an_emptied_member_recovers_beside_a_dead_peer_under_crash_faults():
+    world = World.running("crash-4")
+    setting = world.send("b", wait=A_WHILE)
+    world.kill("d")
+    world.restore("a")
+    world.run(2 * A_WHILE)
+    assert "a" in world.who_has(setting.payload) and world["b"].health().states["a"] == "up"
+
+
+def what_a_lost_folder_has_said_counts_no_more_once_its_successor_is_up():
+    """Only a has had the broadcast of d, which has been cut off since."""
+    world = World.running("crash-4", source=EAGER)
+    world.send("d", wait=A_WHILE)
+    world.split("bc", "ad")
+    call = world.send("d", confirm=True, wait=1)
+    assert world.who_has(call.payload) == "ad"
+    world.split("abc")
+    world.crash("a")
+    world.restore("a")
+    world.run(2 * A_WHILE)
+    assert world["a"].health().states["a"] == "up"
+    world.split("ac", "bd")
+    world.run(A_WHILE)
+    assert world.who_has(call.payload) == "bd" and not is_confirmed(world, call)
+
+
+def an_emptied_member_catches_up_with_what_was_passed_before_its_stream_was_listed():
+    """b has answered a, and then passes the broadcast of d before it hears of the new folder's stream."""
+    world = World.running("crash-4", source=EAGER)
+    world.send("d", wait=A_WHILE)
+    world.split("bc", "ad")
+    call = world.send("d", confirm=True, wait=1)
+    world.crash("a")
+    world.split("abc")
+    world.restore("a")
+
+    def is_slow(sender, receiver, message):
+        is_news = type(message) is wire.Listed and message.stream.blanks and receiver == "b"
+        return is_news or data_to("ac")(sender, receiver, message)
+
+    world.drop(is_slow)
+    world.run(1)
+    world.split("abc", "bd")
+    world.run(1)
+    assert is_confirmed(world, call)
+    world.split("abc")
+    world.drop(data_to("ac"))
+    world.run(3 * A_WHILE)
+    assert world["a"].health().states["a"] == "recovering"

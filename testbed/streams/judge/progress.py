@@ -245,10 +245,23 @@ def _awaited(record, rest, run):
         other.label for at, runs in record.rests if run in runs and at > record.newest.at for other in runs
     }
     unheard = seated - present - met if run.folder.is_blank else set()
+    has_past = any(other.label == run.label and other.folder is not run.folder for other in _rested(record))
+    if (
+        len(epochs) == 1
+        and has_past
+        and not epochs[0].faults.has_liars
+        and epochs[0].faults.is_strong(present)
+    ):
+        unheard = set()
     earlier = (terms for terms in epochs if terms.faults.has_liars and run.label not in terms.roster)
     if record.has_forgotten(run.label[0]) and any(terms.seats([run.label]) for terms in earlier):
         return {label[0] for label in seated - present}  # Its seat's votes are lost until those epochs close.
     return {label[0] for label in unheard | _stalled_origins(record, epochs, run, present)}
+
+
+def _rested(record):
+    """The runs whose streams a quorum of the newest epoch has listed."""
+    return [run for at, runs in record.rests if at > record.newest.at for run in runs]
 
 
 def _stalled_origins(record, epochs, run, present):

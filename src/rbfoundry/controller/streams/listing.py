@@ -87,6 +87,15 @@ class Listing:
         stream.first_hand = True
         self.add(stream)
 
+    def is_superseded(self, peer: Peer) -> bool:
+        """Under crash faults, whether its key has a stream from a blank folder, which it does not list."""
+        context = self._context
+        return any(
+            stream.signed.blanks and stream.origin.key == peer.key and peer not in stream.listers
+            for stream in (row.stream for row in context.lanes[peer.name][0].rows.values())
+            if stream.epoch >= context.folder.closed and not context.epochs[stream.epoch].has_liars
+        )
+
     def _own_price(self) -> float:
         """In seconds, at this member's peers."""
         context = self._context

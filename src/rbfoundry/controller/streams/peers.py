@@ -50,7 +50,8 @@ class Peer:
         self.link: Link | None = None
         self.is_seated = False  # in an open or a coming epoch; other keys are told only of the closing
         self.standing: Standing | None = None
-        self.answered = False  # its first status is complete, and no later connection has begun
+        self.is_complete = False  # its first status is, and no later connection has begun
+        self.answered = False  # the same, and no later folder of its key is known
         self.liar = False
         self.refused = False
         self.votes_sent = self.votes_received = 0  # since the start, repeats included

@@ -133,7 +133,7 @@ class Rules:
             known -= 1  # The peer may have a rival of the same number, which only the certificate shows.
         link = peer.link = Link(peer, known, context.busy_links)
         context.links[link], context.must_review = None, True
-        peer.refused, peer.answered, peer.standing = False, False, None
+        peer.refused, peer.is_complete, peer.answered, peer.standing = False, False, False, None
         self.listing.forget_peer(peer)
         for lanes in context.lanes.values():
             for lane in lanes:
@@ -205,6 +205,8 @@ class Rules:
                 stream = context.take_stream(signed)
                 self.statuses.on_listed(link, stream)
                 self.listing.on_listed(link, stream)
+                if stream.signed.blanks:
+                    self._weigh(context.peers[stream.origin.key])
                 if stream.name == context.me.name:
                     self.opening.on_shown(stream)
                     self.past.on_listed(link, stream)
@@ -218,7 +220,7 @@ class Rules:
                 self.receipts.on_deposited(link)
             case wire.Recalled():
                 self._on_recalled(message)
-            case wire.Summary(name) if name in context.lanes and not peer.answered:
+            case wire.Summary(name) if name in context.lanes and not peer.is_complete:
                 if not self.statuses.take_summary(link, message):
                     link.unmatched[name] = None
             case wire.Unfold(names):
@@ -260,12 +262,21 @@ class Rules:
         if link.unmatched:
             link.say(wire.Unfold(list(link.unmatched)))
             link.unmatched = {}
-        elif peer.standing and not peer.answered:
-            peer.answered = True
+        elif peer.standing:
+            peer.is_complete = True
+            self._weigh(peer)
+
+    def _weigh(self, peer: Peer) -> None:
+        """A peer has answered once its status is complete, unless it may be from a folder that is lost."""
+        is_answered = peer.is_complete and not self.listing.is_superseded(peer)
+        if is_answered == peer.answered or peer is self.context.me:
+            return
+        peer.answered = is_answered
+        if is_answered and peer.link and peer.standing:
             self.meetings.on_answered(peer, peer.standing.process, peer not in self.witnesses.heard)
-            self.witnesses.on_answered(link)
+            self.witnesses.on_answered(peer.link)
             self.pulling.on_answered()
-            self.context.recount_all()
+        self.context.recount_all()
 
     def _on_counts(self, peer: Peer, row: Row, counts: wire.Counts) -> None:
         context = self.context
@@ -308,6 +319,8 @@ class Rules:
         context.due = math.inf
         context.fire_timers()
         self.listing.advance()
+        for link in self.witnesses.ask_again() if beats else ():
+            self._hang_up(link)
         while True:
             if is_reviewed := context.must_review:
                 self._review()
@@ -373,13 +386,15 @@ class Rules:
             context.recount_all()
         if has_entered:
             self._forgive()
-        if changing.trust() or has_entered:
+        if is_trusted_anew := changing.trust() or has_entered:
             for stream in list(context.streams.values()):
                 self.listing.consider(stream)
             for lanes in context.lanes.values():
                 for lane in lanes:
                     self.forgetting.echo(lane)
             context.recount_all()
+        for peer in context.peers.values() if has_closed or is_trusted_anew else ():
+            self._weigh(peer)
 
     def _forgive(self) -> None:
         """What a peer has said since it was ignored was not heard, so it must say it again."""
