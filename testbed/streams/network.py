@@ -108,10 +108,16 @@ class Network:
         for route in self._routes.values():
             route.stalled, route.bytes_per_second = False, None
         self.reset(lambda pipe: pipe.lost or pipe.last_arrival > self._timeline.now + 1)
+        self.resume()
+        self.redial()
+
+    def resume(self):
+        """Ends every stall, and keeps the rates."""
+        for route in self._routes.values():
+            route.stalled = False
         for pipe in self.pipes():
             while pipe.waiting:
                 self._launch(pipe, pipe.waiting.popleft())
-        self.redial()
 
     def _close_both(self, pipe):
         self._close(pipe)

@@ -391,23 +391,20 @@ def what_a_lost_folder_has_said_counts_no_more_once_its_successor_is_up():
 def an_emptied_member_catches_up_with_what_was_passed_before_its_stream_was_listed():
     """b has answered a, and then passes the broadcast of d before it hears of the new folder's stream."""
     world = World.running("crash-4", source=EAGER)
-    world.send("d", wait=A_WHILE)
     world.split("bc", "ad")
     call = world.send("d", confirm=True, wait=1)
     world.crash("a")
-    world.split("abc")
-    world.restore("a")
-
-    def is_slow(sender, receiver, message):
-        is_news = type(message) is wire.Listed and message.stream.blanks and receiver == "b"
-        return is_news or data_to("ac")(sender, receiver, message)
-
-    world.drop(is_slow)
-    world.run(1)
     world.split("abc", "bd")
-    world.run(1)
-    assert is_confirmed(world, call)
-    world.split("abc")
+    world.stall("d", "b")
     world.drop(data_to("ac"))
-    world.run(3 * A_WHILE)
+    world.restore("a")
+    world.run(0.0205)  # The first statuses are on their way.
+    world.stall("ac", "b")
+    world.network.route(world["d"], world["b"]).stalled = False
+    world.network.redial()
+    world.run(0.1)
+    assert is_confirmed(world, call) and world["a"].reach == {*"bc"}
+    world.crash("d")
+    world.network.resume()
+    world.run(0.1)
     assert world["a"].health().states["a"] == "recovering"

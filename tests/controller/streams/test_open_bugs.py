@@ -33,7 +33,7 @@ def test_the_last_member_of_a_site_is_heard_beside_one_more_fault(trigger):
 
 
 @with_control("emptied-member-never-recovers")
-def test_an_emptied_member_recovers_beside_a_dead_peer(trigger):
+def test_among_liars_an_emptied_member_recovers_beside_a_dead_peer(trigger):
     world = World.running("two-liars-7")
     setting = world.send("b", wait=A_WHILE)
     world.kill("g" * trigger)

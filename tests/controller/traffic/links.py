@@ -41,14 +41,6 @@ class LinkedWorld(World):
         self._bottlenecks |= dict.fromkeys(product(senders, receivers), bottleneck)
         return bottleneck
 
-    def resume(self):
-        """End every stall, and keep the rates."""
-        for route in self.network._routes.values():
-            route.stalled = False
-        for pipe in self.network.pipes():
-            while pipe.waiting:
-                self.network._launch(pipe, pipe.waiting.popleft())
-
     def reset(self, name):
         self.disturb()
         self.network.reset(lambda pipe: pipe.sender.name == name)

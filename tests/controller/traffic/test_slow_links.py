@@ -55,7 +55,7 @@ def test_a_peer_that_feigns_stalls_keeps_a_bounded_queue_on_the_uplink(seconds):
     for _ in range(round(40 / seconds)):
         world.stall("b", "a")
         world.run(seconds)
-        world.resume()
+        world.network.resume()
         world.run(0.01)
         queues.append(uplink.free_at - world.now)
     assert max(queues) < 2.2
@@ -128,7 +128,7 @@ def test_a_member_catches_up_over_a_new_link_that_stalls_most_of_the_time():
         world.stall("c", "ab")
         world.stall("ab", "c")
         world.run(0.3)
-        world.resume()
+        world.network.resume()
     assert len(world.got("c")) >= 90
 
 
