@@ -10,4 +10,4 @@ Rank 2. Found by the simulations of [checkpoints](../proof/shard-checkpoints.md)
 
 **A fix, not built.** Give an adopter the batches that the dead worker never acknowledged, and let a finished range count without a living owner.
 
-**Test.** `test_a_check_ends_although_a_worker_dies_in_silence_before_the_last_loss_is_noticed` in [test_shard_losses.py](../../tests/worker/test_open_checkpoints.py) is expected to fail.
+**Test.** `test_a_check_ends_although_a_worker_dies_in_silence_before_the_last_loss_is_noticed` in [test_shard_losses.py](../../tests/worker/test_shard_losses.py) is expected to fail.

@@ -17,4 +17,4 @@ the full shard is the result, which also says how many stayed.
 
 The limit of ten minutes was [later removed](shortage-of-hosts-is-the-verdict.md#no-time-limit), since it let a long cut decide the result. The check stays with one director, rests between tries and says why.
 
-So it can again wait without end, and `test_a_check_that_is_too_large_ends_although_a_host_never_stays` in [test_shard_losses.py](../../tests/worker/test_open_checkpoints.py) is expected to fail. A fix would spill to disk, or end `inconclusive`. The second goes against `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
+So it can again wait without end, and `test_a_check_that_is_too_large_ends_although_a_host_never_stays` in [test_shard_losses.py](../../tests/worker/test_shard_losses.py) is expected to fail. A fix would spill to disk, or end `inconclusive`. The second goes against `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
