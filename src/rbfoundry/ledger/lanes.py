@@ -24,11 +24,13 @@ Respond = Callable[[Outcome | None], None]
 
 
 class Lane(enum.IntEnum):
-    FIRST = 0
-    """The reads that a whole cluster waits for: a coordinator's own, and a follower's for a read index."""
-    SINGLE = 1
-    BATCH = 2
-    BULK = 3
+    INDEX = 0
+    """A follower's query for a read index, which waits for no entry to be applied."""
+    FIRST = 1
+    """A coordinator's own queries, which the whole cluster waits for."""
+    SINGLE = 2
+    BATCH = 3
+    BULK = 4
     """Commands that nobody waits for. They are the first to stop when disks fill."""
 
 

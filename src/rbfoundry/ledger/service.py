@@ -146,10 +146,10 @@ class Service:
         is_behind = self.state.applied.op < self.machine.commit
         answered, until = 0, self._clock() + TURN_SECONDS
         for lane, reads in self._reads.items():
+            if is_behind and lane is Lane.BATCH:  # Every later query waits for the entries.
+                until = min(until, self._clock() + TURN_SECONDS / 3)
             while reads and self._is_ready(read := next(iter(reads)), leadership):
-                # Every later query waits for the entries, so a batch's queries leave them most of the time.
-                most = 1 if is_behind and lane >= Lane.BATCH else READS_AT_ONCE
-                if answered >= most or self._clock() > until:
+                if answered == READS_AT_ONCE or self._clock() > until:
                     return True
                 self._run(read)
                 reads.pop(read, None)
@@ -179,11 +179,10 @@ class Service:
         """Whatever a client has been told, a leader had committed: this one, or one before its opening."""
         if read.index is not None:
             return self.has_reached(read.index) or self._is_of_other_era(read)
-        return (
-            leadership is not None
-            and max(read.commit, leadership.opening) <= self.state.applied.op
-            and read.beat <= leadership.confirmed_beat()
-        )
+        if leadership is None or read.beat > leadership.confirmed_beat():
+            return False
+        reached = self.machine.commit if read.query == READ_INDEX else self.state.applied.op
+        return max(read.commit, leadership.opening) <= reached
 
     def _next_entries(self) -> list[Entry]:
         first, commit = self.state.applied.op + 1, self.machine.commit
@@ -211,8 +210,10 @@ class Service:
         if self._is_of_other_era(read):
             read.respond(None)
             return
-        if read.query == READ_INDEX:
-            index = ReadIndex(self.machine.disk.meta.identity, self.state.applied)
+        if read.query == READ_INDEX and self._leadership is not None and read.index is None:
+            # It need not be applied here first, so the follower applies it at the same time.
+            position = Position(self.machine.view, max(read.commit, self._leadership.opening))
+            index = ReadIndex(self.machine.disk.meta.identity, position)
             read.respond(Outcome(msgspec.msgpack.encode(index)))
             return
         result = self.state.query(read.query, read.role)

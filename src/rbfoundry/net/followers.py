@@ -48,7 +48,7 @@ class Followers:
     def __init__(self, directory: Directory, channels: Sequence[Channel]) -> None:
         self._directory, self._channels = directory, channels
         self.home: int | None = None
-        self._home_leads, self._home_until = False, math.inf
+        self._home_leads, self._found_at, self._home_seconds = False, 0.0, math.inf
         self._finding: asyncio.Task[None] | None = None
         self._probes: dict[int, asyncio.Task[_Is]] = {}
         self._calls = 0
@@ -93,7 +93,7 @@ class Followers:
                 sent = call if self._home_leads else wire.PassOn(call, here=True)
                 attempts[index] = asyncio.create_task(self._attempt(index, sent, answer))
             await self._watch(index, attempts[index], is_patient=call.lane >= Lane.BATCH)
-            if not answer.done():
+            if attempts[index].done() and not answer.done():
                 self._leave(index)
                 await pause(turn := turn + 1)
         return await asyncio.Future()
@@ -118,13 +118,12 @@ class Followers:
             if attempt.done():
                 return
             found = probe.result()
-            if found is _Is.FIT or found is _Is.LEADER:
-                if (found is _Is.LEADER) != self._home_leads:
-                    self._leave(index)
-            elif not is_patient or (was_out and found is _Is.OUT):
-                return
-            else:
+            if found is _Is.OUT or (found is _Is.LEADER) != self._home_leads:
                 self._leave(index)
+            elif found is _Is.BEHIND:  # All may be, so it stays the home until a fit one has been found.
+                self._home_seconds = min(self._home_seconds, DETOUR_SECONDS)
+            if (was_out and found is _Is.OUT) or (not is_patient and found in (_Is.OUT, _Is.BEHIND)):
+                return
             was_out = found is _Is.OUT
             seconds = PATIENT_WATCH_SECONDS if is_patient and not was_out else LOCATE_SECONDS
 
@@ -134,7 +133,7 @@ class Followers:
 
     async def _at_home(self) -> int:
         while True:
-            is_due = self.home is None or time.monotonic() > self._home_until
+            is_due = self.home is None or time.monotonic() > self._found_at + self._home_seconds
             if is_due and (self._finding is None or self._finding.done()):
                 self._finding = asyncio.create_task(self._find())
             if self.home is not None:
@@ -147,11 +146,13 @@ class Followers:
         alone = None
         for turn in itertools.count():
             found = await self._survey(LOCATE_SECONDS * min(1 + turn // 2, 8))
-            index = found.get(_Is.FIT, found.get(_Is.BEHIND))
+            index = found.get(_Is.FIT)
+            if index is None and _Is.BEHIND in found:
+                index = found[_Is.BEHIND] if self.home is None or self._home_leads else self.home
             if index is not None or (alone is not None and alone == found.get(_Is.LEADER)):
                 self._home_leads, self.home = index is None, alone if index is None else index
                 seconds = DETOUR_SECONDS if self._home_leads else HOME_SECONDS
-                self._home_until = time.monotonic() + seconds * random.uniform(0.5, 1.5)
+                self._found_at, self._home_seconds = time.monotonic(), seconds * random.uniform(0.5, 1.5)
                 return
             if not self._calls:
                 return

@@ -52,7 +52,7 @@ class Relay:
         self._writes = {lane: Gathering(partial(self._save_all, lane), *paces[lane]) for lane in Lane}
         self._reads = {
             lane: Gathering(partial(self._index_for_all, lane), *paces[lane])
-            for lane in (Lane.FIRST, Lane.BATCH)
+            for lane in (Lane.INDEX, Lane.BATCH)
         }
         self.indexed_at = 0.0
         """When the leader last gave a read index."""
@@ -64,7 +64,7 @@ class Relay:
 
     def read_index(self, lane: Lane) -> asyncio.Future[ReadIndex | None]:
         """One that the leader is asked for after this call."""
-        return self._reads[Lane.BATCH if lane >= Lane.BATCH else Lane.FIRST].ask(None)
+        return self._reads[Lane.BATCH if lane >= Lane.BATCH else Lane.INDEX].ask(None)
 
     def to_leader(self) -> Channel | None:
         """For a backlog, if another replica leads."""

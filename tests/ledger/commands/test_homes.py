@@ -18,7 +18,7 @@ FIT, BEHIND, OUT = Outcome(), wire.Redirect(0), None
 
 def sent_to(monkeypatch, lane: Lane, first: object, others: object) -> list[int]:
     """Who has a query after 50 probes. Replica 0 leads, and the first to get the query then says `first`."""
-    for name in "WATCH_SECONDS", "PATIENT_WATCH_SECONDS", "LOCATE_SECONDS":
+    for name in "WATCH_SECONDS", "PATIENT_WATCH_SECONDS", "LOCATE_SECONDS", "DETOUR_SECONDS":
         monkeypatch.setattr(followers, name, 0.001)
     sent, probes, released = [], Counter(), asyncio.Event()
 
@@ -66,5 +66,6 @@ def test_a_call_goes_to_a_second_follower_only_if_that_helps(monkeypatch, lane, 
 
 @pytest.mark.parametrize("lane", [Lane.SINGLE, Lane.BATCH])
 def test_a_call_goes_to_the_leader_when_all_followers_are_out_and_not_when_they_are_behind(monkeypatch, lane):
-    assert 0 not in sent_to(monkeypatch, lane, BEHIND, BEHIND)
+    (only,) = sent_to(monkeypatch, lane, BEHIND, BEHIND)
+    assert only != 0
     assert sent_to(monkeypatch, lane, OUT, OUT)[1:] == [0]

@@ -1,5 +1,6 @@
 """Who goes first at a replica, and how much of a backlog may stand ahead of the others."""
 
+import msgspec
 import pytest
 
 from rbfoundry.ledger.disk import Identity, Position
@@ -58,6 +59,18 @@ def test_a_batchs_reads_and_commands_share_one_round_of_messages(quiet):
         assert not quiet.machine.flush()
     quiet.admit(Lane.BATCH)
     assert sum(len(append.entries) for _, append in quiet.machine.flush()) == LEAST_AHEAD * 4
+
+
+def test_a_read_index_waits_for_no_entry_to_be_applied_and_covers_all_that_is_saved(quiet, monkeypatch):
+    submit(quiet, range(5), Lane.SINGLE, [])
+    saved = quiet.machine.commit = quiet.machine.log.last.op
+    monkeypatch.setattr(quiet, "_next_entries", list)
+    monkeypatch.setattr(quiet.machine.leadership, "confirmed_beat", lambda: 1 << 60)
+    answered = []
+    for query, lane in (b"count", Lane.FIRST), (READ_INDEX, Lane.INDEX):
+        quiet.query(Read(query, "", answered.append, False, lane))
+    quiet.advance()
+    assert [msgspec.msgpack.decode(one.answer, type=ReadIndex).position.op for one in answered] == [saved]
 
 
 def test_a_read_that_is_dropped_does_not_run():
