@@ -146,10 +146,10 @@ class Service:
         is_behind = self.state.applied.op < self.machine.commit
         answered, until = 0, self._clock() + TURN_SECONDS
         for lane, reads in self._reads.items():
-            if is_behind and lane is Lane.BATCH:  # Every later query waits for the entries.
-                until = min(until, self._clock() + TURN_SECONDS / 3)
+            # Every later query waits for the entries, so a batch's queries leave them most of the time.
+            most = 1 if is_behind and lane is Lane.BATCH else READS_AT_ONCE
             while reads and self._is_ready(read := next(iter(reads)), leadership):
-                if answered == READS_AT_ONCE or self._clock() > until:
+                if answered >= most or self._clock() > until:
                     return True
                 self._run(read)
                 reads.pop(read, None)

@@ -13,10 +13,14 @@ Result = TypeVar("Result")
 
 class Gathering(Generic[Item, Result]):
     def __init__(
-        self, send: Callable[[list[Item]], Awaitable[Sequence[Result]]], seconds: float, most_away: int
+        self,
+        send: Callable[[list[Item]], Awaitable[Sequence[Result]]],
+        seconds: float,
+        most_away: int,
+        hold: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
-        """A group leaves once the last is back or `seconds` old, and fewer than `most_away` are away."""
-        self._send, self._seconds, self._most_away = send, seconds, most_away
+        """A group waits until the last is back or `seconds` old, then for room, and then for `hold`."""
+        self._send, self._seconds, self._most_away, self._hold = send, seconds, most_away, hold
         self._waiting = deque[tuple[Item, int, asyncio.Future[Result]]]()
         self._away: set[asyncio.Task[None]] = set()
         self._sender: asyncio.Task[None] | None = None
@@ -32,6 +36,8 @@ class Gathering(Generic[Item, Result]):
         while self._waiting:
             while len(self._away) >= self._most_away:
                 await asyncio.wait(self._away, return_when=asyncio.FIRST_COMPLETED)
+            if self._hold is not None:
+                await self._hold()
             self._away.add(latest := asyncio.create_task(self._send_group()))
             latest.add_done_callback(self._away.discard)
             await asyncio.wait([latest], timeout=self._seconds)
