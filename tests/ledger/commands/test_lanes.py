@@ -1,5 +1,8 @@
 """Who goes first at a replica, and how much of a backlog may stand ahead of the others."""
 
+import asyncio
+from unittest.mock import MagicMock, Mock
+
 import msgspec
 import pytest
 
@@ -8,6 +11,7 @@ from rbfoundry.ledger.lanes import LEAST_AHEAD, MOST_AHEAD, Lane
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex
 from rbfoundry.ledger.state import Command, State
 from rbfoundry.ledger.timing import AHEAD_SECONDS
+from rbfoundry.replica.relay import Relay
 from tests.ledger.steered import started
 
 
@@ -141,3 +145,24 @@ def test_a_leader_that_steps_down_turns_its_backlog_away(quiet):
     quiet.admit(Lane.BATCH)
     quiet.machine._give_up()
     assert not admitted(quiet) and answered == [None] * 100
+
+
+def test_a_follower_that_is_behind_holds_back_a_batchs_commands_and_no_others(monkeypatch):
+    async def save_all(relay, lane, commands):
+        sent.append((lane, len(commands)))
+        return [None] * len(commands)
+
+    async def main():
+        relay, command = Relay(MagicMock(), None, lambda: follower), Mock(payload=b"command")
+        held = [relay.save(command, Lane.BATCH) for _ in range(9)]
+        await relay.save(command, Lane.SINGLE)
+        assert sent == [(Lane.SINGLE, 1)]
+        follower.service.state.applied = Position(0, 2)
+        await asyncio.gather(*held)
+        assert sent[1:] == [(Lane.BATCH, 9)]
+
+    sent, follower = [], Mock()
+    follower.machine.commit, follower.service.state.applied = 2, Position(0, 1)
+    monkeypatch.setattr(Relay, "_save_all", save_all)
+    monkeypatch.setattr("rbfoundry.replica.relay.CATCH_UP_SECONDS", 3600)
+    asyncio.run(main())
