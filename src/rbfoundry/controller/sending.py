@@ -1,8 +1,8 @@
 """This member's broadcasts, from when a program hands them over until they are answered. Does no I/O."""
 
-import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Container
+from typing import Protocol
 
 import msgspec
 
@@ -12,8 +12,6 @@ from rbfoundry.controller.streams.member import Machine
 from rbfoundry.controller.streams.signing import HELD_UP, Turn
 from rbfoundry.controller.streams.wire import MAX_COUNT
 from rbfoundry.core.errors import InputError
-
-OUTRANKS = "its writer has since made a broadcast that it would now outrank: send it again if it still holds"
 
 
 class Gap(msgspec.Struct, eq=False):
@@ -40,6 +38,15 @@ class Broadcast(msgspec.Struct, gc=False):
         return self.urgent and self.expires_ns is None
 
 
+class Shelf(Protocol):
+    """Where ordinary broadcasts wait that `take_out` has returned."""
+
+    @property
+    def first_ticket(self) -> int: ...
+
+    def take(self) -> Broadcast: ...
+
+
 def verdicts_in(effects: Effects) -> list[Verdict]:
     return [*map(Confirmed, effects.confirmed), *(Unconfirmed(*each) for each in effects.unconfirmed)]
 
@@ -59,17 +66,26 @@ class Sending:
         self._taken: dict[int, Broadcast] = {}  # by ticket
         self._gaps: dict[Gap, None] = {}  # the lowest first
         self._parked: dict[Turn | None, Broadcast] = {}  # ordinary ones above a gap, as a lane's tickets rise
-        self._last_urgent = 0
+        self.shelf: Shelf | None = None
         self._on_confirmed: defaultdict[str, list[Callable[[Verdict], object]]] = defaultdict(list)
         machine.signing.first_held_back = self._first_ticket
 
     def _first_ticket(self) -> int:
         firsts = (next(iter(lane), None) for lane in self._waiting)
         gaps = (gap.next for gap in self._gaps if gap.next < gap.end)
-        return min([*(turn.ticket for turn in (*firsts, *self._parked) if turn), *gaps], default=MAX_COUNT)
+        return min([*(turn.ticket for turn in (*firsts, *self._parked) if turn), *gaps, self._shelved])
+
+    @property
+    def _shelved(self) -> int:
+        return self.shelf.first_ticket if self.shelf else MAX_COUNT
+
+    @property
+    def _parked_from(self) -> int:
+        return next((each.end for each in self._gaps), MAX_COUNT)
 
     def has_room(self, urgent: bool) -> bool:
-        return not self._waiting[urgent] and self._machine.has_room(urgent)
+        is_first = not self._waiting[urgent] and (urgent or self._shelved == MAX_COUNT)
+        return is_first and self._machine.has_room(urgent)
 
     def offer(self, one: Broadcast, gap: Gap | None = None) -> None:
         passed = self._last[not one.urgent].get(one.on_answer)
@@ -81,12 +97,7 @@ class Sending:
         self._line_up(one, one.turn.ticket)
 
     def _line_up(self, one: Broadcast, ticket: int) -> None:
-        if one.urgent:
-            if ticket < self._last_urgent:
-                one.on_answer(one, InputError(OUTRANKS))
-                return
-            self._last_urgent = ticket
-        if not one.urgent and self._gaps and ticket >= next(iter(self._gaps)).end:
+        if not one.urgent and self._gaps and ticket >= self._parked_from:
             self._parked[one.turn] = one
         elif self.has_room(one.urgent):
             self._pass_on(one)
@@ -94,14 +105,16 @@ class Sending:
             self._waiting[one.urgent][one.turn] = self._last[one.urgent][one.on_answer] = one
 
     def keep_gap(self, turns: int) -> Gap:
-        """Until it is closed, later ordinary broadcasts wait."""
+        """For ordinary broadcasts only. Until it is closed, later ones wait."""
         first = self._machine.skip_turns(turns)
         self._gaps[gap := Gap(first, first + turns)] = None
         return gap
 
     def close_gap(self, gap: Gap) -> None:
         del self._gaps[gap]
-        end = next((each.end for each in self._gaps), math.inf)
+        end = self._parked_from
+        if end < gap.end:
+            return
         for turn in sorted(turn for turn in self._parked if turn and turn.ticket < end):
             self._line_up(self._parked.pop(turn), turn.ticket)
 
@@ -114,11 +127,20 @@ class Sending:
 
     def fill_room(self) -> None:
         for urgent, waiting in enumerate(self._waiting):
-            while waiting and self._machine.has_room(bool(urgent)):
+            while (waiting or (not urgent and self._is_shelf_next())) and self._machine.has_room(
+                bool(urgent)
+            ):
                 self._let_in(bool(urgent))
 
+    def _is_shelf_next(self) -> bool:
+        turn = next(iter(self._waiting[False]), None)
+        return self._shelved < (turn.ticket if turn else self._parked_from)
+
     def _let_in(self, urgent: bool) -> None:
-        self._dequeue(first := next(iter(self._waiting[urgent].values())))
+        if not urgent and self.shelf and self._is_shelf_next():
+            first = self.shelf.take()
+        else:
+            self._dequeue(first := next(iter(self._waiting[urgent].values())))
         self._pass_on(first)
 
     def _pass_on(self, one: Broadcast) -> None:
@@ -137,6 +159,14 @@ class Sending:
         """If it still lacks room, it is neither sent nor answered."""
         if self.lacks_room(one):
             self._dequeue(one)
+
+    def take_out(self, writers: Container[object]) -> dict[int, Broadcast]:
+        """Their ordinary broadcasts that lack room, by ticket. The caller may put them on the shelf."""
+        lacking = (*self._waiting[False].items(), *self._parked.items())
+        found = {turn.ticket: one for turn, one in lacking if turn and one.on_answer in writers}
+        for one in found.values():
+            self._dequeue(one)
+        return found
 
     def make_way(self, writers: Container[object]) -> None:
         """These writers are full, and may have an alarm next. So refuse what waits for a strong set."""

@@ -9,7 +9,7 @@ from rbfoundry.controller.node import messages
 from rbfoundry.controller.node.client import NodeClient
 from rbfoundry.controller.node.feed import Marks
 from rbfoundry.controller.node.intake import Intake
-from rbfoundry.controller.sending import OUTRANKS
+from rbfoundry.controller.node.order import OUTRANKS
 from rbfoundry.controller.streams.signing import HELD_UP, PASSED
 from rbfoundry.core.errors import InputError
 from tests.controller.runtime.pair import connect
@@ -104,7 +104,6 @@ async def test_an_alarm_takes_the_place_of_a_client_that_waits_for_peers(tmp_pat
 
 async def test_as_many_waiting_clients_are_dismissed_in_one_step_as_have_come(tmp_path, monkeypatch):
     monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 20)
-    monkeypatch.setattr("rbfoundry.controller.node.caller.PATIENT_SECONDS", 0)
     async with Rig(tmp_path, "eager", "abc", "crash:1") as rig, asyncio.timeout(PATIENCE_SECONDS):
         node = await restart_beside_an_absent_peer(rig)
         async with socket_of(node) as path:

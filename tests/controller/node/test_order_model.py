@@ -17,18 +17,27 @@ from rbfoundry.controller.node.messages import Accepted
 from rbfoundry.controller.node.order import Order
 from rbfoundry.controller.sending import Broadcast, Sending
 from rbfoundry.controller.streams.signing import Turn
+from rbfoundry.controller.streams.wire import MAX_COUNT
 
 WINDOW, AHEAD, IN_KERNEL = 2, 3, 6  # requests
 
 
 class Member:
-    """Both the controller and its machine."""
+    """The controller, its machine, and the shelf."""
 
     def __init__(self):
         self.machine = self.surroundings = self.signing = self
         self.sending, self.is_holding = Sending(self), False
+        self.sending.shelf, self.shelved = self, {}
         self.offer, self.close_gap = self.sending.offer, self.sending.close_gap
         self.tickets, self.now, self.lanes, self.highest = 0, 0.0, (deque(), deque()), [0, 0]
+
+    @property
+    def first_ticket(self):
+        return min(self.shelved, default=MAX_COUNT)
+
+    def take(self):
+        return self.shelved.pop(self.first_ticket)
 
     def monotonic(self):
         return self.now
@@ -145,7 +154,7 @@ class Story:
     def play(self, steps):
         chance, signing = self.chance, self.chance.choice([0, 1, 6])
         weights = {"open": 1, "admit": 2, "write": 12, "read": 8, "close": 0.6, "urgent": 5}
-        weights |= {"ordinary": signing, "time": self.stalls, "hold": self.stalls}
+        weights |= {"ordinary": signing, "time": self.stalls, "hold": self.stalls, "shelve": 1}
         for step in "open", *chance.choices([*weights], [*weights.values()], k=steps):
             client = chance.choice(self.clients[-5:] or [None])
             if step == "open":
@@ -161,6 +170,9 @@ class Story:
                 client.closed, client.is_held = min(client.closed, self.moment()), False
             elif step == "hold":
                 client.is_held = not client.is_held
+            elif step == "shelve":
+                gone = [each.feed for each in self.clients if each.closed < float("inf")]
+                self.member.shelved |= self.member.sending.take_out({feed.writers[False] for feed in gone})
             elif step == "time":
                 self.member.now += 2
                 self.order.advance()

@@ -2,8 +2,12 @@
 
 import json
 import os
+import platform
+import re
 import signal
 import socket
+import subprocess
+import sys
 import time
 from asyncio import to_thread
 from unittest.mock import Mock
@@ -143,14 +147,53 @@ async def test_a_list_yields_no_answer_before_the_node_has_read_its_beginning(tm
         assert vars(caught.value)["unanswered"] == [b"a", b"b"]
 
 
-@pytest.mark.xfail(strict=True, reason="a node lets no client in while closed ones have too much waiting")
-async def test_an_alarm_gets_in_while_closed_connections_have_too_much_waiting(tmp_path, monkeypatch):
+@pytest.mark.parametrize("files", [32, 0])
+async def test_alarms_get_in_while_closed_connections_have_too_much_waiting(tmp_path, monkeypatch, files):
+    """Without room on disk, ordinary broadcasts are dropped, but no alarm that was left among them."""
     monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
     monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
+    monkeypatch.setattr("rbfoundry.controller.node.shelf._MOST_FILES", files)
     async with Rig(tmp_path, "eager", "ab", "crash:0", window=4) as rig, socket_of(rig.nodes["a"]) as path:
         await to_thread(NodeClient(path).send, b"first", confirm=True)
-        rig.cut("a")
-        for line in numbered(40, size=1000):
-            connect(Mock(socket=path), request(line)).close()
-        await until(lambda: any("have left" in alarm for alarm in rig.alarms["a"]))
-        await to_thread(NodeClient(path, timeout=5).send, b"alarm", urgent=True)
+        heal, lines = rig.cut("a"), numbered(40, size=1000)
+        with connect(Mock(socket=path), {"request": "health"}) as staying:
+            for number, line in enumerate(lines):
+                if number in (15, 25):
+                    write(staying, request(line))
+                else:
+                    connect(Mock(socket=path), request(line, urgent=number == 30)).close()
+                await to_thread(NodeClient(path, timeout=5).health)
+            await until(lambda: any("have left" in alarm for alarm in rig.alarms["a"]))
+            await to_thread(NodeClient(path, timeout=5).send, b"alarm", urgent=True)
+            heal()
+            await to_thread(NodeClient(path).send, b"last")
+        await until(lambda: {b"last", b"alarm"} <= {*rig.payloads("b")})
+        got = by_version(rig.events["b"])
+        assert got == [b"first", *(line for line in lines if files or line in got), b"alarm", b"last"]
+        assert {lines[15], lines[25], lines[30]} <= {*got}
+        assert any("were refused" in alarm for alarm in rig.alarms["a"]) == (not files)
+
+
+def test_the_processes_of_another_pid_namespace_are_told_apart(tmp_path):
+    unshared = ["unshare", "--map-root-user", "--pid", "--fork"]
+    if [*map(int, re.findall(r"\d+", platform.release())[:2])] < [6, 9] or subprocess.call(
+        [*unshared, "true"]
+    ):
+        pytest.skip("it needs namespaces, and Linux 6.9")
+    path = str(tmp_path / "s")
+    dial = "import socket, sys; socket.socket(socket.AF_UNIX).connect(sys.argv[1])"
+    count = """
+import socket
+from rbfoundry.controller.node.stream import _process_of
+listening = socket.socket(fileno=0)
+print(*(_process_of(listening.accept()[0])[1] for _ in range(3)))
+"""
+    with socket.create_server(path, family=socket.AF_UNIX) as listening:
+        for _ in range(2):
+            with socket.socket(socket.AF_UNIX) as own:
+                own.connect(path)
+        subprocess.run([sys.executable, "-c", dial, path], check=True)
+        one, same, other = subprocess.check_output(
+            [*unshared, sys.executable, "-c", count], stdin=listening
+        ).split()
+    assert one == same != other

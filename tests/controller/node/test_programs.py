@@ -357,9 +357,7 @@ async def test_what_closed_connections_have_left_outlasts_their_places_among_the
         assert pair.got[1:-1] == lines
 
 
-async def test_past_its_bounds_a_node_stops_accepting_and_drops_no_closed_connections_broadcast(
-    tmp_path, monkeypatch
-):
+async def test_past_its_bounds_a_node_drops_no_closed_connections_broadcast(tmp_path, monkeypatch):
     monkeypatch.setattr("rbfoundry.controller.node.listener.MAX_CLIENTS", 4)
     monkeypatch.setattr("rbfoundry.controller.node.listener._LEFT_BYTES", 4000)
     async with Rig(tmp_path, "eager", "ab", "crash:0", window=1) as rig, socket_of(rig.nodes["a"]) as path:

@@ -34,7 +34,7 @@ from rbfoundry.controller.node.stream import Stream
 from rbfoundry.core.errors import InputError
 
 HANG_UP_SECONDS = 0.5  # between looks at a client that has finished writing
-PATIENT_SECONDS = 3.0  # for which a client that waits for absent peers is sure of its place
+PATIENT_SECONDS = 3.0  # for which a client that may yet get its answers is sure of its place
 
 _AHEAD_BYTES = 4 << 20  # of one connection's unanswered broadcasts, in each lane
 _REQUESTS_AT_ONCE = 256
@@ -63,7 +63,7 @@ class Caller:
         self._order, self._sender = shared.order, shared.order.join(stream.process, self)
         self._unwritten: list[bytes] = []
         self._is_spooling = False
-        self._owed, self._sent_at = 0, math.inf  # answers and confirmations; when the last was asked for
+        self._owed, self.sent_at = 0, math.inf  # answers and confirmations; when the last was asked for
         self._settled, self.is_read = asyncio.Event(), asyncio.Event()
         self.following: asyncio.Task[None] | None = None
         self._reader_name: str | None = None
@@ -141,7 +141,7 @@ class Caller:
             self._order.advance()
             await self.feed.wait_for_room(urgent)
         self.taken, self.lacks_room = self._needed, False
-        self._owed, self._sent_at = self._owed + 1, time.monotonic()
+        self._owed, self.sent_at = self._owed + 1, time.monotonic()
         one = self.feed.prepare(payload, urgent, send.expires_in, send.confirm, send.time, send.undated)
         self._order.add(self._sender, one, send.time, send.more, self.taken)
 
@@ -251,14 +251,17 @@ class Caller:
         return has_hung_up
 
     def is_silent(self) -> bool:
-        """Whether it follows nothing, and has sent nothing for a while."""
-        is_active = self.following or any(self._sender.waiting) or self.has_unread()
-        return not is_active and time.monotonic() >= self._sent_at + PATIENT_SECONDS
+        """Whether it follows nothing, and all that it has written has a turn."""
+        return not (self.following or any(self._sender.waiting) or self.has_unread())
 
     def waits_for_peers(self) -> bool:
-        """For confirmations, or with broadcasts that need a strong set."""
-        is_waiting = bool(self._owed) and self.is_silent()
-        return is_waiting and (self.feed.is_empty or self._controller.is_held_up())
+        """For confirmations that are overdue, or with broadcasts that need a strong set."""
+        if not (self._owed and self.is_silent()):
+            return False
+        if not (self.feed.is_empty or self.feed.has_urgent):
+            return self._controller.is_held_up()
+        is_overdue = time.monotonic() >= self.sent_at + PATIENT_SECONDS
+        return is_overdue and (self.feed.is_empty or self._controller.is_held_up())
 
     def turn_away(self, why: str) -> None:
         self.reply(Error(why, busy=True))

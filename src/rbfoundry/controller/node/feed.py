@@ -69,6 +69,10 @@ class Feed:
     def unanswered_bytes(self) -> int:
         return sum(self._bytes)
 
+    @property
+    def has_urgent(self) -> bool:
+        return bool(self._bytes[True])
+
     def has_room(self, urgent: bool | None = None) -> bool:
         """In one lane, or else in both together."""
         taken = self.unanswered_bytes if urgent is None else self._bytes[urgent]

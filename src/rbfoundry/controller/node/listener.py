@@ -5,14 +5,15 @@ import resource
 import socket
 from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager, suppress
-from itertools import islice
 
 from rbfoundry.controller.controller import Controller
 from rbfoundry.controller.node.caller import HANG_UP_SECONDS, PATIENT_SECONDS, Caller, Shared
 from rbfoundry.controller.node.feed import Feed, Marks
 from rbfoundry.controller.node.order import Order
+from rbfoundry.controller.node.shelf import FileShelf
 from rbfoundry.controller.node.spool import Spool
 from rbfoundry.controller.node.stream import Stream
+from rbfoundry.core.errors import InputError
 
 MAX_CLIENTS = 512
 
@@ -22,8 +23,9 @@ _ACCEPTED_AT_ONCE = 128
 _LAST_READING_SECONDS = 10.0
 _PARTING_SECONDS = 2.0  # for clients to take their last answers
 _DISMISSED = "the node has too many clients, and this one has been waiting for its peers"
-_DROPPED = "broadcasts of writers that have left were refused: too many were waiting for peers after a start"
-_PAUSED = "the socket lets no client in, until there is room for the broadcasts of writers that have left"
+_SHELVED = "so many broadcasts of writers that have left are waiting that they are kept on disk"
+_DROPPED = "broadcasts of writers that have left were refused: too many were waiting"
+_PAUSED = "the socket lets no client in, until there is room for urgent broadcasts of writers that have left"
 
 
 class Listener:
@@ -34,6 +36,7 @@ class Listener:
         )
         self._clients: dict[Caller, asyncio.Task[None]] = {}
         self._left: list[Feed] = []
+        self._shelf = FileShelf(controller.folder)
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._places = min(MAX_CLIENTS, max((files - _SPARED_FILES) // 2, 1))
 
@@ -71,6 +74,7 @@ class Listener:
     async def part(self) -> None:
         """Once the controller has closed, which answers the broadcasts that waited."""
         clients, self._clients = self._clients, {}
+        self._shelf.close()
         with suppress(TimeoutError):
             async with asyncio.timeout(_PARTING_SECONDS):
                 await asyncio.gather(*(client.close() for client in clients))
@@ -95,11 +99,7 @@ class Listener:
         return sum(not client.look_for_hang_up() for client in self._clients)
 
     async def _let_go(self) -> None:
-        """Clients that have hung up give up their places, and their broadcasts wait on.
-
-        While too many of those wait, nobody is let in. Later clients then wait in the kernel's queue.
-        The next may bring an alarm, so what waits for a strong set does not keep it out.
-        """
+        """Clients that have hung up give up their places, and their broadcasts wait on."""
         for client, task in [*self._clients.items()]:
             if client.look_for_hang_up():
                 await client.is_read.wait()
@@ -109,20 +109,40 @@ class Listener:
                 client.abort()
         self._left = [feed for feed in self._left if not feed.is_empty]
         has_warned = False
-        while sum(feed.unanswered_bytes for feed in self._left) > _LEFT_BYTES:
-            if self._controller.is_held_up():
-                self._left = [feed for feed in self._left if not feed.is_empty]
-                older = self._left[: len(self._left) // 2 + 1]
-                self._controller.make_way({writer for feed in older for writer in feed.writers})
-                self._controller.alarm(_DROPPED)
-            elif not has_warned:
-                has_warned = True
-                self._controller.alarm(_PAUSED)
-            await asyncio.sleep(HANG_UP_SECONDS)
+        while self._is_too_much_left():
+            self._put_away({writer for feed in self._left for writer in feed.writers})
+            if self._is_too_much_left():
+                await asyncio.sleep(HANG_UP_SECONDS)
+                if not has_warned and (has_warned := self._is_too_much_left()):
+                    self._controller.alarm(_PAUSED)
+
+    def _is_too_much_left(self) -> bool:
+        return sum(feed.unanswered_bytes for feed in self._left) > _LEFT_BYTES
+
+    def _put_away(self, writers: Collection[object]) -> None:
+        """The next client may bring an alarm, so only urgent broadcasts, which it follows, keep it out."""
+        controller, is_dropped = self._controller, False
+        if ordinary := controller.sending.take_out(writers):
+            try:
+                self._shelf.put(ordinary)
+                controller.sending.shelf = self._shelf
+                controller.alarm(_SHELVED)
+            except OSError:
+                is_dropped = True
+            for one in ordinary.values():
+                one.on_answer(one, InputError(_DROPPED))  # which only frees its room, as nobody reads it
+        if self._is_too_much_left():
+            controller.make_way(writers)
+            is_dropped |= self._shared.order.refuse_left() | controller.is_held_up()
+        if is_dropped:
+            controller.alarm(_DROPPED)
 
     async def _dismiss(self, count: int) -> None:
-        """The oldest clients that only wait for peers. Their broadcasts that still wait are refused."""
-        clients = [*islice((each for each in self._clients if each.waits_for_peers()), max(count, 0))]
+        """The clients that have waited longest for nothing but peers. What still waits is refused."""
+        if count <= 0:
+            return
+        waiting = (each for each in self._clients if each.waits_for_peers())
+        clients = sorted(waiting, key=lambda each: each.sent_at)[:count]
         if writers := {writer for each in clients for writer in each.feed.writers}:
             self._controller.make_way(writers)
         with suppress(TimeoutError):

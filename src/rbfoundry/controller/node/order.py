@@ -22,8 +22,10 @@ from typing import Protocol
 from weakref import WeakValueDictionary
 
 from rbfoundry.controller.controller import Controller
-from rbfoundry.controller.sending import OUTRANKS, Broadcast, Gap
+from rbfoundry.controller.sending import Broadcast, Gap
 from rbfoundry.core.errors import InputError
+
+OUTRANKS = "its writer has since made a broadcast that it would now outrank: send it again if it still holds"
 
 _GAP_TURNS = 1 << 29  # twice the longest list
 _LOOK_SECONDS = 0.05
@@ -174,6 +176,16 @@ class Order:
         else:
             writer.process.writers.pop(writer, None)
         self.advance()
+
+    def refuse_left(self) -> bool:
+        """Refuses the ordinary requests that wait on closed connections. Returns whether there were any."""
+        writers = (each for process in self._busy for each in process.writers)
+        lanes = [each.waiting[False] for each in writers if each.left_in < math.inf and each.waiting[False]]
+        for lane in lanes:
+            while lane:
+                _refuse(lane.popleft()[1])
+        self.advance()
+        return bool(lanes)
 
     def add(self, writer: Writer, one: Broadcast | None, time: float | None, more: int, end: int) -> None:
         """A request to send, which ends after so many bytes. There is no broadcast if it has been refused."""

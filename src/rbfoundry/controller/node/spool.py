@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 _MEMORY_BYTES, _PIECE_BYTES = 16 << 20, 64 << 10
-_SPARED_BYTES = 128 << 20  # of the disk, which the history needs more
+SPARED_BYTES = 128 << 20  # of the disk, which the history needs more
 _STALLED_SECONDS = 3.0
 
 
@@ -22,7 +22,7 @@ class Spool:
     def _hold(self, writer: asyncio.StreamWriter, size: int) -> bool:
         """Returns whether it gets memory. If the disk has no room either, stalled clients are cut off."""
         if size > max(self._room, _PIECE_BYTES):
-            if shutil.disk_usage(self._folder).free - size >= _SPARED_BYTES:
+            if shutil.disk_usage(self._folder).free - size >= SPARED_BYTES:
                 return False
             while size > self._room and self._held:
                 oldest, (_, since) = next(iter(self._held.items()))
