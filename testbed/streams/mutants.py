@@ -453,4 +453,6 @@ _add("1 any answers stand in for an absent peer",
      "starting.witnesses:Witnesses.awaited", "self._informed - unsure", "self.heard.keys() - unsure")
 _add("1 a blank folder awaits every peer", "an_emptied_member_recovers_beside_a_dead_peer_under_crash_faults",
      "starting.witnesses:Witnesses.ask_again", "", "return []")
+_add("a receipt keeps a removed name", "an_old_receipt_that_names_a_removed_origin_is_no_sign_of_a_restore",
+     _RECEIPTS + "_take_in", "context.has_stayed(name, epoch)", "True")
 # fmt: on

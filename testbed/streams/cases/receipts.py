@@ -184,3 +184,20 @@ def a_position_that_was_restored_with_its_folder_repeats_no_command():
         world.run(A_WHILE)
         assert kinds(keeper, command) == [DELIVERY, REPLAYED]
         assert kinds(keeper, send_command(world)) == [DELIVERY]
+
+
+def an_old_receipt_that_names_a_removed_origin_is_no_sign_of_a_restore():
+    """c has been cut off since b dropped e from its receipt."""
+    world = World.running("liar-5")
+    keeper = world.add_reader("b")
+    send_command(world, "e")
+    world.change("abcd", "liar-4")
+    world.rest()
+    world.cut("b", "c")
+    keeper.paused = True
+    command = send_command(world)
+    world.restart("b")
+    world.mend()
+    world.run(1)
+    world.rest()
+    assert kinds(keeper, command) == [DELIVERY]

@@ -100,6 +100,12 @@ class Context:
         earlier = (peer for peer in epoch.bits if peer.saves_nothing)
         return epoch.is_quorum(epoch.mask({self.me, *peers, *earlier}))
 
+    def has_stayed(self, name: str, since: int) -> bool:
+        """Whether no epoch that this member has entered after that one has left the name out."""
+        return all(
+            name in each.names for each in self.chain.after(since) if each.number <= self.folder.entered
+        )
+
     def takes_in(self, stream: StreamState) -> bool:
         """A removed member vouches for nothing in later epochs."""
         return stream.epoch <= self.chain.last_with(self.me.key).number

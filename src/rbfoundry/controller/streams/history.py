@@ -122,8 +122,7 @@ class History:
     def is_foreign(self, place: log.Place) -> bool:
         context = self._context
         stream = context.streams[place.stream[-STREAM_ID_BYTES:]]
-        later = (each for each in context.chain.after(stream.epoch) if each.number <= context.entered.number)
-        return stream.epoch < context.folder.since or any(stream.name not in each.names for each in later)
+        return stream.epoch < context.folder.since or not context.has_stayed(stream.name, stream.epoch)
 
 
 class Cache:

@@ -109,11 +109,12 @@ class Receipts:
 
     def _take_in(self, receipt: Receipt, last_epoch: int) -> bool:
         """Returns whether the folder lacked some of it."""
-        lanes, before = self._context.lanes, self._places
+        context, before = self._context, self._places
         self._since = max(self._since, min(receipt.since, last_epoch))
         for name, urgent, place in receipt.places:
-            if name in lanes and place.order.epoch <= last_epoch:
-                lane = lanes[name][urgent]
+            epoch = place.order.epoch
+            if name in context.lanes and epoch <= last_epoch and context.has_stayed(name, epoch):
+                lane = context.lanes[name][urgent]
                 self._past[lane] = max(self._past.get(lane, NOWHERE), place)
                 self._raise(lane, place)
         return self._places is not before
@@ -161,7 +162,7 @@ class Receipts:
     def is_saved(self, row: Row, slot: int) -> bool:
         """Whether a quorum has a receipt for the slot. If not, it writes one for the whole row."""
         context, lane, place = self._context, row.lane, row.place(slot)
-        if lane.name not in context.entered.certificate.names:
+        if not context.has_stayed(lane.name, row.stream.epoch):
             return True
         if self._places.get(lane, NOWHERE) <= place:
             self._raise(lane, row.place(row.at.count))
@@ -178,8 +179,11 @@ class Receipts:
 
     def _receipt(self) -> Receipt:
         context, folder = self._context, self._context.folder
-        names = {name for each in context.chain.after(context.entered.number - 1) for name in each.names}
-        places = [(lane.name, lane.urgent, at) for lane, at in self._places.items() if lane.name in names]
+        places = [
+            (lane.name, lane.urgent, place)
+            for lane, place in self._places.items()
+            if context.has_stayed(lane.name, place.order.epoch)
+        ]
         receipt = Receipt(folder.met[context.me.name], self._since, places)
         return replace(receipt, tag=_tag(folder.secrets[context.me.key], receipt))
 
