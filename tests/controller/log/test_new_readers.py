@@ -32,3 +32,19 @@ def test_a_name_has_lost_only_what_was_logged_after_its_first_use():
     bench.restart()
     bench.read(bench.readers.open(None, name="new"))
     assert bench.log.losses
+
+
+@pytest.mark.parametrize("finishes", [False, True])
+def test_a_reader_that_polls_adds_nothing_to_the_folder(finishes):
+    bench = Bench(first_start=True)
+    bench.deliver(0)
+    bench.sync()
+    bench.restart()
+    for slot in range(1, 30):
+        if finishes:
+            bench.deliver(slot)
+        events = bench.read(bench.readers.open(None, name="poller"))
+        assert len(events) == 1 + (finishes and slot == 1)
+        if finishes:
+            bench.readers.handled(events[-1].position, "poller")
+    assert bench.readers.positions.writes == 1
