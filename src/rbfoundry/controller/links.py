@@ -50,6 +50,7 @@ class Links(Owner):
     ) -> None:
         super().__init__(keys, group.certificate.group)
         self.addresses = group  # as this member spells them
+        self._started_epoch = group.epoch
         self._spelled: dict[bytes, str] = {}  # the last such address of each key
         self.channels: dict[bytes, Channel] = {}  # the open one for each peer
         self.blocked: set[str] = set()  # names that are neither dialled nor let in
@@ -225,7 +226,8 @@ class Links(Owner):
     def report(self) -> Report:
         dialled = ((key, channel) for key, channel in self.channels.items() if channel.was_dialled)
         relayed = (channel.peer for key, channel in dialled if self.router.routes.get(key))
-        return report_of(self._machine.health(), self.addresses.epoch, relayed, self._machine.drained)
+        health, drained = self._machine.health(), self._machine.drained
+        return report_of(health, self.addresses.epoch, relayed, drained, self._started_epoch)
 
     def on_open(self, channel: Channel) -> None:
         if channel.peer == MONITOR:

@@ -36,15 +36,20 @@ class Report(msgspec.Struct, frozen=True):
     ]
     relayed: list[str] = []  # the members that it has dialled through others
     drained: Annotated[list[Drained], msgspec.Meta(max_length=_MOST_SIGNATURES)] = []  # the latest
+    started_epoch: int = 0  # of the files at its start, whose options it has. Release 0.8.0 does not say
 
 
 def report_of(
-    health: Health, files_epoch: int, relayed: Iterable[str] = (), drained: Iterable[Drained] = ()
+    health: Health,
+    files_epoch: int,
+    relayed: Iterable[str] = (),
+    drained: Iterable[Drained] = (),
+    started_epoch: int = 0,
 ) -> Report:
     """A warning that names many members is cut short, since a monitor refuses a long one."""
     warnings = [shorten(text, _LONGEST_WARNING) for text in health.warnings[:_MOST_WARNINGS]]
     latest = sorted(drained, key=lambda one: one.number)[-_MOST_SIGNATURES:]
-    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed), latest)
+    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed), latest, started_epoch)
 
 
 class Queries:

@@ -146,3 +146,16 @@ def test_bad_input_is_named(rolled):
     assert ".html" in rolled.run("fleet", "status", "out", "--page", "out/foundry.key", code=2)
     Path("out/west/epoch-1/a/group.json").write_text("{")
     assert "west not asked" in rolled.run("fleet", "status", "out", code=20)
+
+
+def test_a_controller_that_was_only_reloaded_lacks_its_new_options(rolled, devices):
+    header, *rows = Path("fleet.csv").read_text().splitlines()
+    cells = zip(rows, ["expire PULSE=5", "-", "-"], strict=True)
+    Path("fleet.csv").write_text("\n".join([f"{header},Node options", *map(",".join, cells)]))
+    rolled.change()
+    install(devices, 2)
+    for rollout in "out", "out/status.key":
+        shows("drift", "a has the node options of epoch 1, and needs a restart", rollout=rollout)
+    devices[0].stop()
+    devices[0].start()
+    shows("ok")

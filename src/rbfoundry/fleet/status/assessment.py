@@ -17,6 +17,7 @@ from rbfoundry.controller.queries import Report
 from rbfoundry.controller.routes import may_be_cut
 from rbfoundry.core.pairs import Pairs, listed, pairs_of
 from rbfoundry.core.protocol import mask, ranks
+from rbfoundry.fleet.status.credential import OldOptions
 from rbfoundry.fleet.status.query import Answer
 from rbfoundry.fleet.status.survey import Survey
 
@@ -62,13 +63,13 @@ def by_urgency(groups: Iterable[GroupStatus]) -> list[GroupStatus]:
     return sorted(groups, key=lambda one: (get_args(Verdict).index(one.verdict), one.margin or 0, one.name))
 
 
-def assess(survey: Survey) -> GroupStatus:
+def assess(survey: Survey, old_options: OldOptions | None = None) -> GroupStatus:
     """If the answers leave open which epoch the group runs, the one with the least margin counts."""
-    statuses = (_assess_in(survey, certificate) for certificate in possible_epochs(survey))
+    statuses = (_assess_in(survey, certificate, old_options or {}) for certificate in possible_epochs(survey))
     return min(statuses, key=lambda status: status.margin or 0)
 
 
-def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
+def _assess_in(survey: Survey, certificate: Certificate, old_options: OldOptions) -> GroupStatus:
     latest = survey.chain.latest
     quorums, reports, names = Quorums(certificate), _reports(survey, certificate), certificate.names
     well = _well(reports, certificate)
@@ -103,6 +104,11 @@ def _assess_in(survey: Survey, certificate: Certificate) -> GroupStatus:
         (member.name, f"last read the files of epoch {member.files_epoch}")
         for member in members
         if member.up and (member.files_epoch or 0) < certificate.number
+    ]
+    outdated += [
+        (names[at], f"has the node options of epoch {report.started_epoch}, and needs a restart")
+        for at, report in reports.items()
+        if report.files_epoch >= survey.group.epoch and report.started_epoch in old_options.get(names[at], ())
     ]
     holds: dict[Verdict, object] = {
         "outside model": margin is not None and margin < 0,

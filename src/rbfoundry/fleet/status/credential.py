@@ -3,6 +3,8 @@
 That file is all that monitoring needs. It holds neither the signing key nor any controller's.
 """
 
+from contextlib import suppress
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,12 +15,17 @@ from rbfoundry.controller.certificates.locked_keys import LockedKeys, StoredKeys
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.upgrade.groups import is_current
 from rbfoundry.core.errors import InputError
+from rbfoundry.fleet.inventory.node_options import arguments
 from rbfoundry.fleet.rollout import epochs
+from rbfoundry.fleet.rollout.records import EpochRecord, find_record
 from rbfoundry.system.durable import write_file
 
 STATUS_KEY = "status.key"
 
 EARLIER_FILES = "its files are for rbfoundry 0.7.0 or earlier"
+
+OldOptions = dict[str, list[int]]
+"""By controller, the epochs whose files gave it other node options than it now has."""
 
 _WHAT = "a rollout's status key"
 
@@ -41,16 +48,18 @@ class _Key(msgspec.Struct, frozen=True, omit_defaults=True, kw_only=True):
 
 class _File(_Key, frozen=True, kw_only=True):
     groups: dict[str, Group | str]
+    old_options: dict[str, OldOptions] = {}  # by group
 
     @classmethod
-    def of(cls, key: StoredKeys, groups: dict[str, Group | str]) -> "_File":
+    def of(cls, key: StoredKeys, groups: dict[str, Group | str], old: dict[str, OldOptions]) -> "_File":
         bare, locked = (key, None) if isinstance(key, Keys) else (None, key)
-        return cls(format=FORMAT, key=bare, locked=locked, groups=groups)
+        return cls(format=FORMAT, key=bare, locked=locked, groups=groups, old_options=old)
 
 
 class Credential(NamedTuple):
     key: Keys
     groups: dict[str, Group | str]  # by name: the latest epoch, or why the group cannot be asked
+    old_options: dict[str, OldOptions]
 
 
 def key_for(folder: Path) -> StoredKeys:
@@ -77,7 +86,8 @@ def usable_key(stored: StoredKeys, folder: Path, key_file: Path | None, copy: Pa
 
 
 def write_credential(folder: Path, key: StoredKeys) -> None:
-    path, data = folder / STATUS_KEY, pretty(_File.of(key, _groups_in(folder)))
+    groups = _groups_in(folder)
+    path, data = folder / STATUS_KEY, pretty(_File.of(key, groups, _old_options(folder, groups)))
     if not path.exists() or path.read_bytes() != data:
         write_file(path, data, secret=True)
 
@@ -91,20 +101,35 @@ def read_credential(path: Path, key_file: Path | None = None) -> Credential:
     """From a rollout's folder, whose epochs are read afresh, or from a copy of its status key."""
     if not path.is_dir():
         file = read_json(path, _File, _WHAT)
-        stored, folder = file.stored, path.parent
+        stored, folder, old = file.stored, path.parent, file.old_options
         groups = {name: _if_current(one) for name, one in file.groups.items()}
     else:
         stored, groups, folder = key_for(path), _groups_in(path), path
+        old = _old_options(folder, groups)
         needs_key = not groups or any(isinstance(one, Group) for one in groups.values())
         if needs_key and not (path / STATUS_KEY).exists():
             raise InputError(f"{path} has no {STATUS_KEY}: expected a folder that a rollout was written to")
     if not groups:
         raise InputError(f"{path} has no groups yet: expected a rollout with at least one")
-    return Credential(usable_key(stored, folder, key_file), groups)
+    return Credential(usable_key(stored, folder, key_file), groups, old)
 
 
 def _groups_in(folder: Path) -> dict[str, Group | str]:
     return {name: _latest(folder, name) for name in epochs.groups_in(folder)}
+
+
+def _old_options(folder: Path, groups: dict[str, Group | str]) -> dict[str, OldOptions]:
+    found: dict[str, OldOptions] = {}
+    for name, group in groups.items():
+        if isinstance(group, Group) and group.epoch > 1:
+            with suppress(InputError):  # One damaged record must not stop the other groups.
+                given = {
+                    one.number: (find_record(folder, one) or EpochRecord()).options for one in group.chain
+                }
+                for member, number in product(group.names, given):
+                    if arguments(given[number], member) != arguments(given[group.epoch], member):
+                        found.setdefault(name, {}).setdefault(member, []).append(number)
+    return found
 
 
 def _latest(folder: Path, name: str) -> Group | str:

@@ -47,7 +47,7 @@ def fleet_status(
     `key_file` is the signing key that has locked the status key, if it is not in the folder. With `names`,
     it asks only those groups.
     """
-    (key, groups), began = read_credential(Path(rollout), key_file), time.time()
+    (key, groups, old_options), began = read_credential(Path(rollout), key_file), time.time()
     if unknown := [name for name in names if file_name(name) not in groups]:
         raise InputError(f"the rollout has no group {unknown[0][:80]!r}")
     groups = {name: groups[name] for name in map(file_name, names)} or groups
@@ -60,7 +60,8 @@ def fleet_status(
         for name, why in groups.items()
         if isinstance(why, str)
     )
-    statuses = by_urgency([*map(assess, surveys), *unasked])
+    assessed = (assess(survey, old_options.get(survey.group.name)) for survey in surveys)
+    statuses = by_urgency([*assessed, *unasked])
     members = [member for status in statuses for member in status.members]
     is_ok = all(status.verdict == "ok" for status in statuses)
     return FleetStatus(began, is_ok, len(members), sum(member.up for member in members), statuses)
