@@ -42,6 +42,8 @@ The steps for sizes are from one run of three versions side by side.
 | A closed request is only named on a page of changes, and a confirming one has no plans. Saved plans make no version | A page from 0.76 ms a request to 0.56. For sizes, half the bytes |
 | Vetting reads a verdict and balances its accounts once in place of twice, and the key's inner loops are shorter | 13.4 to 11.0 ms. Workers run the same code |
 | Jobs that prepare questions are sized by all that is open, and not by their own batch | By count, 50 batches of 80 on 504 workers make about 1,500 such jobs and writes in place of 4,000 |
+| A saved plan makes a replica forget only its own problem, and plans' keys are remembered | Closing on a network from 0.79 ms to 0.69 |
+| The table has a filter for its rows in memory too | A look-up of a new key among 100,000 such rows, from 4.6 µs to 0.7. A write takes 0.4 µs longer |
 | Pricing skips the plans on the front, and takes other origins' canonical orders from the request | 152 to 79 ms a request under the profiler, on a worker with no texts. Those requests had been answered, so their own plans were among the starts |
 
 ## A task's starts

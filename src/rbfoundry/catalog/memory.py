@@ -9,9 +9,9 @@ from typing import Any
 
 from rbfoundry.core.problem import ProblemId, family_of, is_on_network, serving
 
-MOST_KEPT = 8192
-NETWORKS, RUNS = "network-", "runs"
-"""They stand for every problem on a network, and for the live runs of all protocols."""
+MOST_KEPT = 16_384
+RUNS = "runs"
+"""Stands for the live runs of all protocols."""
 
 
 class Memory:
@@ -46,5 +46,5 @@ class Memory:
 
 
 def _scope(name: str) -> str:
-    """The sizes of a family and of its signed twin draw on each other. Plans may share a proof with any."""
-    return NETWORKS if is_on_network(ProblemId(name)) else serving(family_of(ProblemId(name)))[-1]
+    """The sizes of a family and of its signed twin draw on each other. No problem on a network does."""
+    return name if is_on_network(ProblemId(name)) else serving(family_of(ProblemId(name)))[-1]

@@ -10,7 +10,7 @@ from typing import Any, Generic, Literal, TypeVar, cast, get_args
 from msgspec import Raw
 
 from rbfoundry import api
-from rbfoundry.catalog.memory import NETWORKS, RUNS, Memory
+from rbfoundry.catalog.memory import RUNS, Memory
 from rbfoundry.catalog.records import (
     AnyJob,
     BatchRecord,
@@ -256,7 +256,7 @@ class Tables:
     def touch(self, subject: Subject, name: str = "", is_of_plans: bool = False) -> None:
         """Tell the coordinators that something changed, unless it is a plan or a run of plans."""
         if subject in ("cell", "live", "cluster"):
-            changed = NETWORKS if is_of_plans else {"cell": name, "live": RUNS}.get(subject)
+            changed = {"cell": name, "live": name if is_of_plans else RUNS}.get(subject)
             self.known.advance(self.meta.revision, changed)
             self.meta.revision += 1
         if self.format < 10:

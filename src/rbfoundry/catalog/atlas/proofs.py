@@ -71,7 +71,11 @@ def sources(tables: Tables, digests: tuple[str, ...]) -> list[str]:
 
 
 def key_of_plan(tables: Tables, digest: str) -> str:
-    return tables.plan_texts[digest].proofs[0].key
+    """The digest is made from it, so it never changes."""
+    key: str | None = tables.known.values.get(digest)
+    if key is None:
+        tables.known.keep(digest, key := tables.plan_texts[digest].proofs[0].key)
+    return key
 
 
 def found(tables: Tables, digest: str, models: tuple[Faults, ...]) -> api.Found | None:

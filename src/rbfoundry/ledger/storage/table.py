@@ -91,6 +91,8 @@ def _row_options(dense: bool) -> rocksdict.Options:
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(True)
     options, kinds = _FAMILIES["default"], rocksdict.DBCompressionType
     options.set_block_based_table_factory(blocks)
+    options.set_memtable_whole_key_filtering(True)  # A filter for the rows that are still in memory, too.
+    options.set_memtable_prefix_bloom_ratio(0.02)
     options.set_compression_type(kinds.zstd() if dense else kinds.lz4())
     options.set_bottommost_compression_type(kinds.zstd())
     return options
