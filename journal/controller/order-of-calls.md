@@ -19,7 +19,29 @@ A request's `time` is the program's word, and a flood may carry an old one for e
 
 The merge is one synchronous loop over what each connection has read. Letting the connections' tasks wait for each other would have cost a turn of the event loop for each request.
 
-## Cost
+## One rule in place of the cases
+
+The first version kept a gap for each writer, of one kind for lists and another for timed requests, and read closed connections without letting them wait. Testing found four faults where those cases met, such as [a setting behind a list](../bugs/setting-behind-a-list-wins.md).
+Now each request has a place, and one sweep over the places decides who waits, who passes and who is refused. `node/order.py` states the invariant.
+
+| Option | Outcome |
+|---|---|
+| Versions that are computed from `time` | A lane's counters must rise, so a late request would have to be refused, though 0.8.0 accepts any `time`. |
+| A passed urgent request goes into the ordinary lane | Nothing would be refused, but a command could then follow a later one without being `late`. |
+| One order for all processes | Every list would hold up every other program. |
+| **Places of round, time and serial number, where a round ends at the bytes written so far** | Chosen. It replaces the estimate of when a request was written, and the doubled bound. |
+
+`test_order_model.py` plays seeded interleavings against the manual's promise. Its seed 32 found a fault in the first draft, which took a connection that had been read to the end for one that already had a gap. After that, 9,000 seeds passed, each with and without stalls.
+
+The load below ran once with each version, on a busy machine. The differences are mostly within its noise.
+
+| Load | Sender's processor time with the cases, and with the rule | Alarms' median | Their slowest |
+|---|---|---|---|
+| One list | 4.9 s, 5.0 s | 261 ms, 332 ms | 719 ms, 683 ms |
+| One connection | 5.0 s, 4.2 s | 396 ms, 198 ms | 944 ms, 294 ms |
+| Four connections | 4.9 s, 4.7 s | 168 ms, 309 ms | 1,747 ms, 662 ms |
+
+## Cost of the first version
 
 Three members under `crash:1` on one machine, which other work kept at three times its cores. One process sends 100,000 short payloads with `time`, and an alarm every 20 ms after the last one's answer. The releases ran in turn, once each.
 
@@ -33,7 +55,4 @@ While a connection still gave way after each 256 requests with an alarm waiting,
 
 ## What is left
 
-A connection that the node has not yet accepted is not part of the merge. If two connections are both 8 MiB behind, an alarm's gaps order them by their next requests alone.
-
-With all 512 places taken and 32 MiB left by closed connections, a new connection still waits, even with an alarm. Keeping places for alarms is not enough. The kernel's queue is first in, first out, so the node would have to accept every
-closed connection before the alarm's, and keep a gap for all of them, or their settings would outrank the alarm. Broadcasts that wait above that gap count towards the 32 MiB, so the gap might never close. It was not built.
+A connection that the node has not yet accepted is not part of the merge. An alarm waits for its own process's earlier list of alarms, and for that of a process which has a closed connection waiting behind it. Passing it would mean refusing alarms.
