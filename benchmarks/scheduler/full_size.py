@@ -79,16 +79,25 @@ def ask_alone(client: Client, question: api.Question, prices: dict[str, int]) ->
     return time.monotonic() - began
 
 
-def burst(clients: Sequence[Client], count: int, seconds: float) -> None:
+def burst(single: Client, clients: Sequence[Client], count: int, seconds: float) -> None:
     """Requests without networks, which real workers serve for some time. Those left are then cancelled."""
     rng, families = Random(0), [some for size in (1, 2) for some in itertools.combinations(MODELS[:8], size)]
     sizes = (rng.randint(9, 16) for _ in range(count))
     questions = [api.Question(n, rng.choice(families), rng.randint(8 * n, 4 * n * n)) for n in sizes]
     parts, began = (questions[at :: len(clients)] for at in range(len(clients))), time.monotonic()
-    with ThreadPoolExecutor(len(clients)) as pool:
+
+    def ask(number: int) -> float:
+        time.sleep(EVERY_SECONDS * number)
+        asked_at = time.monotonic()
+        single.search(api.Question(4 + number, ("crash:1",), 1000, first=True))
+        return time.monotonic() - asked_at
+
+    with ThreadPoolExecutor(len(clients) + (singles := int(seconds / EVERY_SECONDS))) as pool:
+        waits = pool.map(ask, range(singles))
         batches = [batch.id for batch in pool.map(Client.submit_batch, clients, parts)]
         click.echo(f"{count} requests without networks were saved in {time.monotonic() - began:.1f} s")
         time.sleep(seconds)
+        click.echo(f"single questions meanwhile: {', '.join(f'{one:.1f}' for one in waits)} s")
         left = clients[0].status().counts.open_requests
         list(pool.map(Client.cancel_batch, clients, batches))
     click.echo(f"{left} were left after {seconds:g} s more, and {clients[0].status().counts.proven} proven")
@@ -220,7 +229,7 @@ def main(
         roles = Roles(data, single)
         if flood:
             with roles.measured(flood):
-                burst(engineers, flood, age)
+                burst(single, engineers, flood, age)
         for name in [name for name in roles if name.startswith("worker")]:
             roles.pop(name).kill()
         crews = []

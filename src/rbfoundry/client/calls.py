@@ -23,6 +23,8 @@ POLL_LATENESS = 20  # times the lateness of the last reply
 
 PART_BYTES = 256 << 10
 """Of a batch's questions in one call. Workers start on one part while the next is sent."""
+PAGE_SECONDS = 1.0
+"""A page may stand in the ledger's queue for so long, before the other coordinator is asked for it too."""
 ENVELOPE_BYTES = 64
 """Of a part, beside its questions."""
 
@@ -105,7 +107,8 @@ class Client(Session):
         """The answers after a cursor. It waits up to `wait` seconds, and at most 2, for the first."""
         api.require_within("wait", wait, 0, api.MAX_WAIT)
         wait = min(wait, timeouts.LONGEST_POLL)
-        call = Call("GET", f"/api/v1/batches/{_part(batch_id)}?{_query(after=after, wait=wait)}", None, wait)
+        target = f"/api/v1/batches/{_part(batch_id)}?{_query(after=after, wait=wait)}"
+        call = Call("GET", target, None, wait and wait + PAGE_SECONDS)
         return self._send(call, lambda got: msgspec.json.decode(got.body, type=api.Batch))
 
     def answers(self, batch_id: str, after: str = "") -> Iterator[api.BatchAnswer]:

@@ -21,7 +21,7 @@ from rbfoundry.system import timeouts
 # An address with no saved login that has only ever refused connections is more likely a slip than a restart.
 _UNKNOWN_ADDRESS_SECONDS = 10.0
 # Advice to ask the other coordinator is followed no more often, since that one may be out of reach.
-_ADVICE_SECONDS = 60.0
+_ADVICE_SECONDS = 15.0
 
 T = TypeVar("T")
 

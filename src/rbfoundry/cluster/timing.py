@@ -19,7 +19,7 @@ ASK_AGAIN = RENEW_RESERVATION / 2
 
 
 def quiet_hold(least: float, workers: int) -> float:
-    """For one that is idle, or works only for batches. A fleet needs the rest of the coordinator's core."""
+    """For one that no single request waits for. A fleet needs the rest of the coordinator's core."""
     return hold(least, 4 * workers)
 
 

@@ -204,7 +204,10 @@ class Placing:
         yield from self._serve(lost, lambda _: workers.having(lambda load: load.tasks < MOST_TASKS, lightest))
         if not workers.count(lambda load: load.tasks < MOST_TASKS):
             return
-        turns = [turn(line) for line in groups.lines.values() if line.queue]
+        lines = (line for line in groups.lines.values() if line.queue)
+        if not workers.count(is_spare):
+            lines = (line for line in lines if line.tasks - len(line.extras) < given[line.name])
+        turns = list(map(turn, lines))
         heapq.heapify(turns)
         while turns:
             line = groups.lines[heapq.heappop(turns)[-1]]

@@ -114,7 +114,7 @@ class Coordinator:
     @property
     def prefers_the_standby(self) -> bool:
         """Whether it has much to direct, while another coordinator is there to serve batches."""
-        is_watched = time.monotonic() < self._observed_at + 3 * timing.HOLD
+        is_watched = time.monotonic() < self._observed_at + timing.SILENT
         return self.scheduler is not None and is_watched and self._size() > LARGE
 
     def overview(self) -> m.Overview:
@@ -255,7 +255,7 @@ class Coordinator:
     async def _observe(self) -> None:
         """As a standby, copy the active coordinator's overview."""
         while True:
-            await asyncio.sleep(timing.HOLD)
+            await asyncio.sleep(timing.hold(timing.HOLD, 2 * self._fit))
             copy = None
             if self.scheduler is None and self.leader.number:
                 copy = await self.ask(self.leader.number, fresh=False)

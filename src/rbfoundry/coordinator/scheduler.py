@@ -341,7 +341,10 @@ class Scheduler:
         most = timing.quiet_hold(timing.HOLD if worker.jobs else timing.IDLE_HOLD, len(self.workers))
         most = timing.HOLD if worker.routine() is None else most  # Of routine jobs, only the end is news.
         searching = len(self.workers) if self.is_adopting else self._shares.total
-        return min(most, timing.hold(timing.SHORTEST_HOLD, searching)) if worker.search else most
+        if search := self.searches.active.get(worker.search) if worker.search else None:
+            hold = timing.hold if search.waiters.has_single or self.is_adopting else timing.quiet_hold
+            most = min(most, hold(timing.SHORTEST_HOLD, searching))
+        return most
 
     @property
     def is_adopting(self) -> bool:

@@ -38,6 +38,8 @@ MOST_REFRESHED = 256
 """Engineers at a time."""
 SWAPS_A_SECOND = 300.0
 """The most workers that leave one search for another. Each costs the coordinator a millisecond."""
+BATCH_SWAPS = 4
+"""A move to a batch counts as so many."""
 TURN_SECONDS = 10.0
 """An engineer who has had no worker for this long has the full weight for one, for as long again."""
 
@@ -185,7 +187,7 @@ class Shares:
         return True
 
     def _swap(self, loser: str, gainer: str) -> None:
-        self._swaps -= 1
+        self._swaps -= BATCH_SWAPS if self.claims[self._engineers[gainer].to_give.first].yields else 1
         self._take(loser)
         self._give(gainer)
 

@@ -19,6 +19,7 @@ from rbfoundry.catalog.records import Stamp, VerdictRecord
 from rbfoundry.catalog.verdicts.parcels import wrap
 from rbfoundry.cluster import timing
 from rbfoundry.cluster.clients import CatalogClient
+from rbfoundry.net.followers import YIELDS
 from rbfoundry.worker import pace
 from rbfoundry.worker.races import Races
 from rbfoundry.worker.shelves import HeldShelves
@@ -107,7 +108,8 @@ class Session:
 
     async def _timed(self, call: Awaitable[R]) -> R:
         self._calls.append(entry := (time.monotonic(), pace.current()))
-        late = asyncio.get_running_loop().call_later(timing.HOLD, self._doubt, entry[0])
+        usual = timing.LONGEST_HOLD if YIELDS.get() else timing.HOLD
+        late = asyncio.get_running_loop().call_later(usual, self._doubt)
         try:
             return await call
         finally:
@@ -115,11 +117,12 @@ class Session:
             self._calls.remove(entry)
             entry[1].advance()
 
-    def _doubt(self, since: float) -> None:
+    def _doubt(self) -> None:
         if self._unanswered_since == math.inf:
             if self._probing:
                 self._probing.cancel()
-            self._unanswered_since, self._probing = since, asyncio.create_task(self._probe())
+            self._unanswered_since = time.monotonic() - timing.HOLD
+            self._probing = asyncio.create_task(self._probe())
 
     async def _probe(self) -> None:
         """While the ledger is within reach, a call that waits only stands in a queue.

@@ -35,7 +35,7 @@ from rbfoundry.core.errors import InputError
 QUESTIONS_A_JOB = 4
 """At most. They are spread over all workers, since one slow question holds up the others of its job."""
 CANCELLED_AT_ONCE = 64
-PAGE_ANSWERS, PAGE_BYTES = 64, 4 << 20
+PAGE_ANSWERS, PAGE_BYTES = 64, 1 << 20
 CANCELLED = "the batch was cancelled"
 
 

@@ -168,10 +168,9 @@ class Service:
         """
         self._readers += 1
         try:
-            await self._await_answers(batch_id, after, wait)
+            page = await self._page(batch_id, after, time.monotonic() + min(wait, timeouts.LONGEST_WAIT))
         finally:
             self._readers -= 1
-        page = await self._call(c.GetBatchPage(batch_id, after))
         answers = (
             Raw(one)
             if isinstance(one, bytes)
@@ -181,14 +180,17 @@ class Service:
         delay = None if page.batch.closed else self._coordinator.overview().delays.get(f"batch/{batch_id}")
         return replace(page.batch, answers=tuple(answers), delay=delay)
 
-    async def _await_answers(self, batch_id: str, after: str, wait: float) -> None:
-        """The more wait, the longer answers are left to gather, since a page costs as much as several."""
-        until = time.monotonic() + min(wait, timeouts.LONGEST_WAIT)
-        await asyncio.sleep(min(wait, (self._readers - 1) / PAGES_A_SECOND, LONGEST_GATHERING))
+    async def _page(self, batch_id: str, after: str, until: float) -> c.BatchPage:
+        """A page costs as much as several answers. So of many readers, one that has caught up is held back."""
         while (left := until - time.monotonic()) > 0:
             if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
                 break
             self._require_workers("batch", batch_id)
+        page = await self._call(c.GetBatchPage(batch_id, after))
+        if page.batch.next.startswith(f"{page.batch.answered}-") and not page.batch.closed:
+            pause = min((self._readers - 1) / PAGES_A_SECOND, LONGEST_GATHERING)
+            await asyncio.sleep(min(pause, until - time.monotonic()))
+        return page
 
     async def answers(self, batch_id: str, after: str) -> api.Batch:
         return await self._call(c.GetBatch(batch_id, after))
