@@ -181,7 +181,7 @@ class Service:
         return replace(page.batch, answers=tuple(answers), delay=delay)
 
     async def _page(self, batch_id: str, after: str, until: float) -> c.BatchPage:
-        """A page costs as much as several answers. So of many readers, one that has caught up is held back."""
+        """A page costs as much as several answers, so among many readers one that has caught up waits."""
         while (left := until - time.monotonic()) > 0:
             if await self._call(c.AwaitBatch(batch_id, after), min(left, timeouts.LEDGER_POLL)):
                 break
