@@ -104,9 +104,11 @@ def replay(file: Path, search_seconds: float, live_seconds: float, report: dict)
         await session.write(c.SavePrepared(session.stamp, job.id, results))
 
     async def run_live(job: LiveJob, nice: int, session: Session, core: Core, folder: Path) -> None:
-        await jobs._texts_of(job, session)
+        sources, nodes = await jobs._texts_of(job, session), job.problem.ranks
         await core.spend(live_seconds)
-        run = api.LiveRun("confirmed", session.stamp.worker, str(folder), time.time(), report)
+        plans = [api.LiveRun.placed_name(nodes, one.ranks, sources[one.digest]) for one in job.texts]
+        own = {"nodes": list(nodes), "plans": plans, "design": job.problem.design if nodes else ""}
+        run = api.LiveRun("confirmed", session.stamp.worker, str(folder), time.time(), report | own)
         await session.write(jobs._saving(job, session, run))
 
     async def only_networks(order: JobOrder, *more, do=jobs.do) -> JobReport:
@@ -132,7 +134,7 @@ def a_live_report(file: Path, problem: Problem, folder: Path) -> dict:
         find, *_ = plan_in(recorded.plans[origin.problem_id, None])
         plans.append(OriginPlan(tuple(origin.nodes[place] for place in find.order), find.source))
     report = run_plans(plans, problem, slowest=5.0, seed=0, folder=folder, proven=True).to_json()
-    return report | {"ledger_format": jobs.FORMAT_VERSION, "plans": ["0" * 16] * len(plans)}
+    return report | {"ledger_format": jobs.FORMAT_VERSION}
 
 
 def stand_ins(numbers: range, layout: Layout, log: Path, file: Path, *settings) -> None:

@@ -329,9 +329,10 @@ class Hello(Message, frozen=True):
 
 
 class Alive(Message, frozen=True):
-    """From the active coordinator to a standby."""
+    """From the active coordinator to a standby. It is `in_touch` while the ledger answers its reads."""
 
     lead: Lead
+    in_touch: bool = False
 
 
 class AwaitLead(Message, frozen=True):

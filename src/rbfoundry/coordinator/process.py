@@ -66,6 +66,8 @@ class Coordinator:
         self.leader, self.counts = Leader(), api.Counts()
         self.revoked: frozenset[str] = frozenset()
         self.read_at, self._read = -math.inf, asyncio.Event()
+        self._asked: list[float] = []
+        """When each read of the changes began that is under way."""
         self.withdrawn: list[str] = []
         self.restored_as = self._ledger = ""
         self.scheduler: Scheduler | None = None
@@ -179,8 +181,8 @@ class Coordinator:
         """Every engineer's call needs them, so they are read apart whenever a page of changes takes long."""
         while True:
             await asyncio.sleep(REVOCATION_SECONDS / 8)
-            if (asked := time.monotonic()) >= self.read_at + REVOCATION_SECONDS / 2:
-                self._note_read(await self.catalog.query(GetChanges(None, leading=False)), asked)
+            if time.monotonic() >= self.read_at + REVOCATION_SECONDS / 2:
+                self._note_read(*await self._ask(GetChanges(None, leading=False)))
 
     def _note_read(self, changes: Changes, asked: float) -> None:
         if asked >= self.read_at:
@@ -190,12 +192,19 @@ class Coordinator:
             self._read.clear()
 
     async def _next_page(self, cursor: Cursor | None, unread: Changes | None = None) -> tuple[Changes, float]:
-        """Also returns when it was asked for."""
-        asked, coming = time.monotonic(), set(unread.families) if unread else ()
-        families = self.scheduler.searches.wanted(coming) if self.scheduler else ()
+        families = (
+            self.scheduler.searches.wanted(set(unread.families if unread else ())) if self.scheduler else ()
+        )
         query = GetChanges(cursor, families, self.scheduler is not None)
-        wait = 0.0 if self._due.is_set() else self._succession.look_seconds
-        return await self.catalog.query(query, wait=wait), asked
+        return await self._ask(query, 0.0 if self._due.is_set() else self._succession.look_seconds)
+
+    async def _ask(self, query: GetChanges, wait: float = 0.0) -> tuple[Changes, float]:
+        """Also returns when it was asked for."""
+        self._asked.append(asked := time.monotonic())
+        try:
+            return await self.catalog.query(query, wait=wait), asked
+        finally:
+            self._asked.remove(asked)
 
     async def _take_lead(self) -> None:
         while await self._due.wait():
@@ -244,8 +253,8 @@ class Coordinator:
                     version = await self.catalog.submit(news)
                 scheduler.saved(news, version)
 
-    def _greeted(self) -> None:
-        self._succession.greeted(time.monotonic())
+    def _greeted(self, in_touch: bool) -> None:
+        self._succession.greeted(time.monotonic(), in_touch)
         if self._missing:
             self._missing.cancel()
         self._missing = asyncio.get_running_loop().call_later(
@@ -288,7 +297,9 @@ class Coordinator:
     def _plan(self) -> None:
         self._plan_at, self._planned_at = math.inf, (now := time.monotonic())
         if scheduler := self.scheduler:
-            self._beacon.feed(scheduler.lead)
+            self._beacon.feed(
+                m.Alive(scheduler.lead, now < min(self._asked, default=now) + timing.OUT_OF_TOUCH)
+            )
             self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
             for worker in scheduler.plan(now, one_slice):
                 if worker.pressing == worker.number:
@@ -308,7 +319,7 @@ class Coordinator:
             raise Refused(f"a {peer.role} may not send {type(message).__name__}")
         if isinstance(message, m.Alive):
             self._hear_of(message.lead)
-            self._greeted()
+            self._greeted(message.in_touch)
             return None
         if isinstance(message, m.GetOverview):
             self._observed_at = time.monotonic()

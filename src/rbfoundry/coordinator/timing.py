@@ -30,6 +30,8 @@ MISLED = 10.0
 """A beacon that was missed and came back shows an overloaded machine, and is not judged by for this long."""
 WARY_TAKEOVER, WARY = 2.0, 30.0
 """One that has just lost the lead is slower to take it back, or two overloaded ones would take turns."""
+OUT_OF_TOUCH, BUSY_TAKEOVER = 0.4, 5.0
+"""While its reads take less than the first, the active one is only busy, and gets the second to write."""
 STRANDED = 10.0
 """How long more workers may find only the standby than work for the active coordinator, before it leads."""
 STALL = 1.0
@@ -48,6 +50,7 @@ RECALL = 5.0
 _RELATIONS = {
     "a standby misses two pulses before it takes over": 2 * PULSE + LOOK < TAKEOVER < WARY_TAKEOVER,
     "a stopped beacon is noticed before the quick takeover": MISSED + CONFIRMED <= QUICK_TAKEOVER < TAKEOVER,
+    "a held read is not out of touch": 3 * LOOK < OUT_OF_TOUCH < TAKEOVER,
     "a held poll is no silence": SHORTEST_HOLD <= HOLD <= IDLE_HOLD <= LONGEST_HOLD < SILENT - OVERDUE_POLL,
     "a search is doubled before a job, which costs more": LATE < OVERDUE_POLL,
     "a worker can try a second poll within its lease": SILENT < POLL < LEASE - LONGEST_HOLD,

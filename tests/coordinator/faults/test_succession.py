@@ -32,6 +32,13 @@ def test_a_slow_ledger_is_no_fault_of_a_leader_that_answers():
     assert seconds_to_lead(Succession(2, 0), 0, read_seconds=1.0) == 2.0
 
 
+@pytest.mark.parametrize(("in_touch", "seconds"), [(True, timing.BUSY_TAKEOVER), (False, timing.TAKEOVER)])
+def test_a_leader_whose_writes_are_late_is_given_long_only_while_its_reads_are_answered(in_touch, seconds):
+    standby = Succession(2, 0)
+    waited = seconds_to_lead(standby, 0, lambda now: standby.greeted(now, in_touch) or OTHER)
+    assert waited == pytest.approx(seconds, abs=0.25)
+
+
 def test_a_leader_whose_beacon_stops_is_replaced_sooner_unless_it_still_writes():
     def missed():
         standby = Succession(2, 0)

@@ -25,12 +25,12 @@ VOUCH_SECONDS = 1.0
 class Beacon:
     def __init__(self, others: Sequence[Address], credentials: Credentials) -> None:
         self._others, self._credentials = others, credentials
-        self._lead, self._until = Lead(), -math.inf
+        self._alive, self._until = Alive(Lead()), -math.inf
         self._thread: threading.Thread | None = None
 
-    def feed(self, lead: Lead) -> None:
+    def feed(self, alive: Alive) -> None:
         """This coordinator leads, and its loop turns."""
-        self._lead, self._until = lead, time.monotonic() + VOUCH_SECONDS
+        self._alive, self._until = alive, time.monotonic() + VOUCH_SECONDS
         if self._others and not (self._thread and self._thread.is_alive()):
             self._thread = threading.Thread(target=lambda: uvloop.run(self._send()), daemon=True)
             self._thread.start()
@@ -40,6 +40,6 @@ class Beacon:
         while time.monotonic() < self._until:
             await asyncio.sleep(timing.BEACON)
             for channel in channels:
-                channel.send(Alive(self._lead))
+                channel.send(self._alive)
         for channel in channels:
             channel.close()

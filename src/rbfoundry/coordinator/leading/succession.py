@@ -15,7 +15,7 @@ class Succession:
     def __init__(self, number: int, now: float) -> None:
         self.leader = Leader()
         self._number, self._quiet_since = number, now
-        self._deposed_at = self._misled_at = self._greeted_at = -math.inf
+        self._deposed_at = self._misled_at = self._greeted_at = self._in_touch_at = -math.inf
         self._stranded_since = self._missed_at = math.inf
         self._has_led = False
         self._polled_at: dict[str, float] = {}
@@ -36,7 +36,8 @@ class Succession:
             self._deposed_at = now
         self.leader = leader
 
-    def greeted(self, now: float) -> None:
+    def greeted(self, now: float, in_touch: bool = False) -> None:
+        self._in_touch_at = now if in_touch else self._in_touch_at
         if 0 <= now - self._missed_at < timing.QUICK_FOR:
             self._misled_at = now
         self._greeted_at, self._missed_at = now, math.inf
@@ -86,9 +87,12 @@ class Succession:
         usual = (
             timing.QUICK_TAKEOVER if stopped and now - self._misled_at > timing.MISLED else timing.TAKEOVER
         )
+        patience = timing.WARY_TAKEOVER if wary else usual
+        if now - self._in_touch_at < timing.MISSED + timing.CONFIRMED:
+            patience = timing.BUSY_TAKEOVER
         return (
             ((self.leader.number or 1) == self._number and not self._has_led)
-            or now - self._quiet_since > (timing.WARY_TAKEOVER if wary else usual)
+            or now - self._quiet_since > patience
             or self.has_stranded(now)
         )
 
