@@ -19,11 +19,10 @@ KNOWN = 113
 """The price that release 0.7.0 reaches."""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="docs/known-issues.md: most searches end near 200"
-)
-def test_every_search_comes_near_the_price_of_an_earlier_release():
-    problem = Problem.on_network(NETWORK, ["outage:1@site"]).from_origin("b2")
+@pytest.mark.parametrize("origin", ["b2", "b3"])
+def test_every_search_comes_near_the_price_of_an_earlier_release(origin):
+    """From `b2` the origin must send again after an answer. From both, a lost site leaves one correct node."""
+    problem = Problem.on_network(NETWORK, ["outage:1@site"]).from_origin(origin)
     for seed in range(20):
         finds = [found for harvest in solve(problem, Limits(), seed) for found in harvest.found]
         assert finds[-1].charges.price <= 1.05 * KNOWN

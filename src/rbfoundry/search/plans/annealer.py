@@ -143,7 +143,7 @@ class Annealer:
             first = KINDS * node
             final = self._terms(first + lib.FINAL, relay=False, thin=spare)
             gates[delivery(node)] = gates[WIDTH * node + lib.FINAL] = final
-            if kinds := [kind for kind in range(lib.FINAL) if node and sent >> first + kind & 1]:
+            if kinds := [kind for kind in range(lib.FINAL) if (sent & ~BROADCAST) >> first + kind & 1]:
                 unique = self._terms(first + lib.UNIQUE, relay=True, thin=spare)
                 for kind in kinds:
                     gates[WIDTH * node + kind] = unique
@@ -213,6 +213,7 @@ class Annealer:
         native.late_weight = unit * cooling.late_weight
         native.rise, native.late_rise = unit * pressure * cooling.rise, unit * pressure * cooling.late_rise
         native.growth = cooling.growth * pressure
+        native.focus = cooling.focus if pressure == 1 else cooling.ending_focus
         native.tidying = heat == cooling.quench_heat
         native.step_toll = cooling.step_toll * native.heat * (cooling.quench_toll if native.tidying else 1)
 
@@ -221,7 +222,7 @@ def _tactics(cooling: Cooling) -> Any:
     running = list(accumulate(astuple(cooling.odds)))
     ends = [0] + [round(lib.ODDS_TABLE * odds / running[-1]) for odds in running]
     edits = [edit for edit in range(lib.EDIT_KINDS) for _ in range(ends[edit], ends[edit + 1])]
-    names = "again starving decay promotion focus restraint haste haste_again near_miss hope proof_states"
+    names = "again starving decay promotion restraint haste haste_again near_miss hope proof_states"
     fields = {
         "edits": edits,
         "audit_states": round(cooling.audit_states),
@@ -244,6 +245,7 @@ def _network(layout: Layout, most_sends: int) -> tuple[Any, Any]:
     fields = network_fields(ffi, layout, most_sends) | {
         "can_fail": ffi.from_buffer("uint8_t[]", can_fail.to_bytes((n << n) // 8 + 1, "little")),
         "placements": ffi.new("Placement[]", [(*one[:3], rows(one.cut)) for one in placements]),
+        "origin_relays": layout.origin_relays,
         "hostile": sum(one.faulty & ORIGIN for one in placements),
         "placement_count": len(placements),
     }

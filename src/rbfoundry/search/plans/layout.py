@@ -64,6 +64,11 @@ class Layout:
         """Whether the origin may deliver at once, since that counts only if it is correct."""
         return not any(one.uniform and one.crashers & ORIGIN for one in self.placements)
 
+    @property
+    def origin_relays(self) -> bool:
+        """Whether a wiring's origin may send a second signal, once it has heard that another has the value."""
+        return self.sure_of_itself and not any(self.adversary.liar_sets)
+
     @cached_property
     def silences(self) -> list[tuple[int, Pairs]]:
         """The faulty nodes and the cut of the placements that spare the origin, in no order."""
@@ -105,12 +110,15 @@ def _needed(adversary: Adversary) -> list[Placement]:
     """Without those whose every violation is one of a placement with a fault more, or a wider cut.
 
     A violation speaks of two nodes, of which one is the origin if that is correct. So there must be three
-    nodes that could each be made worse, or two besides a correct origin.
+    nodes that could each be made worse, or two besides a correct origin. With a faulty origin, a placement
+    in which only one node's delivery counts has no violation at all.
     """
     uniform_at = {(liars, crashers, cut): uniform for liars, crashers, uniform, cut in adversary.placements}
 
     def is_needed(liars: int, crashers: int, uniform: bool, cut: Pairs) -> bool:
         spare = 0 if (liars | crashers) & ORIGIN else 1
+        if not spare and (liars if uniform else liars | crashers).bit_count() >= adversary.n - 1:
+            return False
         for node in (1 << rank for rank in ranks((1 << adversary.n) - 1 & ~liars & ~spare)):
             worse = {(liars | node, crashers & ~node), (liars, crashers | node)} - {(liars, crashers)}
             spare += any(uniform_at.get((*larger, cut & ~touching(node)), -1) >= uniform for larger in worse)

@@ -58,6 +58,7 @@ class Cooling(Struct, frozen=True):
     least_ending: float = 7  # slices more
     overtime: float = 8  # the most endings
     pressure: float = 3  # by which the weights have grown after one
+    ending_focus: float = 0.8
     firmness: float = 0.6  # a new scenario's first weight grows by this power of that
     quench: float = 0.15
     quench_patience: int = 8  # slices, for which it goes on after a gain
@@ -84,7 +85,19 @@ class CommitteeTactics(Struct, frozen=True):
     patience: float = 6  # such rounds, after which it goes back to its best plan
 
 
-_STUBBORN = Cooling(weight=2.5, rise=0.15, focus=0.45, starving=0.6, most_flaws=200)
+_STUBBORN = Cooling(
+    again=0.22,
+    first_heat=0.3,
+    last_heat=0.07,
+    flip_toll=2.5,
+    step_toll=0.9,
+    weight=2.5,
+    rise=0.12,
+    starving=0.45,
+    focus=0.7,
+    restraint=0.8,
+    most_flaws=200,
+)
 _BRISK = Cooling(
     EditOdds(1.4, 3.7, 3.7, 1.4, 0.9, 0.85, 1.35, 3.6, 0.42, 1.45, 0.38, 0.2, 1.0),
     again=0.29,
@@ -97,7 +110,7 @@ _BRISK = Cooling(
     rise=0.04,
     starving=0.22,
     focus=0.18,
-    restraint=0.6,
+    restraint=0.75,
     audit_states=80,
     least_ending=3,
     overtime=8,

@@ -38,10 +38,10 @@ def read(net: Net, layout: Layout) -> Wiring:
     gates = layout.within_links(net).gates
     kinds = {slot: _kind(gate, gates[delivery(slot // WIDTH)]) for slot, gate in gates.items()}
 
+    kinds |= {slot: lib.UNIQUE * layout.origin_relays for slot in range(1, WIDTH) if slot in gates}
+
     def inputs(gate: Gate) -> int:
-        return mask(
-            {KINDS * (slot // WIDTH) + kinds[slot] if slot >= WIDTH else 0 for slot in slots(reads(gate))}
-        )
+        return mask({KINDS * (slot // WIDTH) + kinds.get(slot, 0) for slot in slots(reads(gate))})
 
     (heard, flipped), used = blank(net.size), [0] * KINDS * net.size
     for slot, gate in gates.items():
@@ -68,7 +68,7 @@ def fitted(wiring: Wiring, voters: int, layout: Layout, random: Random) -> Wirin
         luck = [price * random.lognormvariate(0, 0.5) for price in layout.prices[node]]
         nearest = sorted(ranks(layout.linked[node] ^ 1 << node), key=luck.__getitem__)
         signals = [_vote(node)] * ((voters | ORIGIN) >> node & 1)
-        if node or not layout.sure_of_itself:
+        if node or layout.origin_relays or not layout.sure_of_itself:
             signals += [slot for slot in slots(before) if slot // KINDS in nearest]
             signals += [0] * (unheard >> node & layout.linked[node] & ORIGIN)
             writers = mask({slot // KINDS for slot in signals} - {node})

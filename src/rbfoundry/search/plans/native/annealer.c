@@ -349,11 +349,12 @@ Annealer *annealer_new(const Network *network, const Tactics *tactics, Progress 
     a->circuit.work = &progress->work, a->rng.state = seed, a->circuit.all = slots_of((1 << network->n) - 1);
     a->editor = (Editor){&a->circuit, &a->rng};
     a->refuter = (Refuter){&a->circuit, &a->editor.wiring, &a->rng};
+    Slots unsent = own(0) & ~BROADCAST & ~((Slots)network->origin_relays << UNIQUE);
     for (int node = 0; node < network->n; node++) {
-        a->editor.audible[node] = slots_of(network->linked[node]) & ~own(node) & (~own(0) | BROADCAST);
+        a->editor.audible[node] = slots_of(network->linked[node]) & ~own(node) & ~unsent;
         a->circuit.near[node] = slots_of(network->near[node]);
     }
-    if (network->sure_of_itself) a->editor.audible[0] = 0;
+    if (network->sure_of_itself && !network->origin_relays) a->editor.audible[0] = 0;
     for (int index = network->hostile; index < network->placement_count && a->pinned < LANES; index++) {
         Entry entry = {{network->placements[index], .blocked = LOCKED}, .placement = index};
         store(a, a->filled++, &entry, 0, false, 0), a->pinned++;

@@ -19,6 +19,7 @@ typedef struct {
 
     /* Only for the annealer over wirings. */
     const uint8_t *can_fail; /* as `enough`: whether they can all be unheard while the node is correct */
+    bool origin_relays;      /* it may send a second signal, on hearing that another node has the value */
     int hostile, placement_count;
     const Placement *placements; /* the `hostile` ones, with a faulty origin, come first */
 

@@ -78,7 +78,8 @@ static inline int table_words(Slots reads) {
 static inline Slots reads_of(const Circuit *circuit, const Wiring *wiring, int slot) {
     int node = slot / KINDS, kind = slot % KINDS;
     Slots usual = kind == HEARD ? ~circuit->near[node] : ~(Slots)0;
-    return wiring->heard[node] & (usual ^ wiring->flipped[slot]) & (kind < UNIQUE ? ~own(node) : ~(Slots)0);
+    bool skips_own = kind < UNIQUE || (!node && circuit->network->origin_relays);
+    return wiring->heard[node] & (usual ^ wiring->flipped[slot]) & ~(own(node) * skips_own);
 }
 
 typedef struct {
