@@ -32,7 +32,7 @@ def anneal(problem, limits, rng, slices):
 
 def assert_proven(problem, annealer, annealed):
     referee = PlanReferee(problem, Limits(), patient_check)
-    assert referee.judge(finished(annealer.net(annealed)))
+    assert referee.judge(annealer.net(annealed))
     [found] = referee.harvest.found
     verdict, charges = prove_plan(found.source, problem.ranked(found.ranks))
     assert verdict.outcome == "verified"

@@ -61,7 +61,7 @@ def plans_of(problem, limits, rng, runs):
         line = None if committees.is_spent else finished(committees.fresh())
         for _ in range(2):
             if line and (finished(line.run(2 + run, 1, math.inf)) or line.charges):
-                plans.append((finished(line.net()), line.charges))
+                plans.append((line.net(), line.charges))
                 line = finished(line.relaying())
     return plans
 

@@ -85,3 +85,5 @@ class Harvest(Struct):
     oversized: list[Found] = field(default_factory=list)
     screened: int = 0
     notes: list[bytes] = field(default_factory=list)
+    is_last: bool = False
+    """Whether the search on a network has ended with it."""

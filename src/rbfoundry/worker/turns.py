@@ -68,7 +68,7 @@ class OriginSearcher:
                 proposed += harvest.screened
                 finds += [self._find(found, checked=True) for found in harvest.found]
                 finds += [self._find(found, checked=False) for found in harvest.oversized]
-                if finds or time.thread_time() >= began + SLICE_SECONDS:
+                if not harvest.is_last and (finds or time.thread_time() >= began + SLICE_SECONDS):
                     break
             else:
                 steps = None
@@ -100,7 +100,9 @@ class OriginSearcher:
         )
 
     def _solve(self, limits: Limits, seconds_for_first: float, starts: Sequence[Start]) -> Iterator[Harvest]:
-        from rbfoundry.search.plans.solving import Budget, solve  # A threshold request is spared its 15 ms.
+        # A threshold request is spared the 15 ms of these.
+        from rbfoundry.search.plans.solving import Budget, solve
+        from rbfoundry.search.plans.tactics import TEAM
 
         part = self._part
         budget = Budget(
@@ -115,6 +117,7 @@ class OriginSearcher:
             tuple(starts),
             bar=bar,
             library=self._shelves.library(),
+            tactics=TEAM[part.stream % len(TEAM)],
             checker=remembered_check,
             is_barred=lambda key: key[:KEY_START] in self.disputed,
         )

@@ -70,7 +70,7 @@ def test_aiming_at_lateness_doubles_the_runs_that_keep_a_tight_limit():
 def test_a_circuit_that_it_wrote_is_read_back_as_the_same_messages():
     problem, rng = problem_of("triangle-9"), Random(1)
     annealer, annealed = anneal(problem, Limits(), rng, 30)
-    wiring = read(finished(annealer.net(annealed)), layout := Layout(problem))
+    wiring = read(annealer.net(annealed), layout := Layout(problem))
     wiring = fitted(wiring, annealed.vote.voters, layout, rng)
     assert annealer.flaws(annealed._replace(wiring=wiring)) == 0
     assert list(map(int.bit_count, wiring.heard)) == list(map(int.bit_count, annealed.wiring.heard))
@@ -82,7 +82,7 @@ def test_an_improvement_that_the_checker_cannot_verify_is_not_handed_over():
 
     problem = problem_of("triangle-9")
     annealer, annealed = anneal(problem, Limits(), Random(1), 10)
-    net, referee = finished(annealer.net(annealed)), PlanReferee(problem, Limits(), hasty_check)
+    net, referee = annealer.net(annealed), PlanReferee(problem, Limits(), hasty_check)
     assert referee.judge(net)
     assert len(referee.harvest.oversized) == 1
     referee.best = Charges(5000, 100, 20)
@@ -95,7 +95,7 @@ def test_a_vote_that_is_too_large_costs_only_time():
     problem = Problem.on_network(f"lan = {{ price = 1, delay = 1 }}\n[sites]\na = {nodes}\n", ["byzantine:4"])
     annealer, annealed = anneal(problem, Limits(), Random(1), 1)
     assert not annealed.charges
-    assert not finished(annealer.net(annealed))
+    assert not annealer.net(annealed)
 
 
 @pytest.mark.parametrize("seed", range(20))

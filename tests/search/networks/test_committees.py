@@ -94,7 +94,7 @@ def test_a_start_that_lacks_links_is_mended_with_forwarders():
     finished(annealer.mend(20))
     assert not annealer.lack
     finished(annealer.run(5, CommitteeTactics()))
-    assert PlanReferee(problem, Limits(), patient_check).judge(finished(annealer.net()))
+    assert PlanReferee(problem, Limits(), patient_check).judge(annealer.net())
 
 
 def test_a_rule_that_another_implies_is_left_out_of_the_text():

@@ -247,7 +247,7 @@ def test_a_garbled_shape_costs_only_time(seed):
             placed += 1
             finished(line.run(1, 0, math.inf))
             referee = PlanReferee(problem, ANY, patient_check)
-            if line.charges and (net := finished(line.net())) and referee.judge(net):
+            if line.charges and (net := line.net()) and referee.judge(net):
                 assert_proven(problem, *referee.harvest.found)
     assert placed, "no garbled shape was ever placed"
 

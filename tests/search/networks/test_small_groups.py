@@ -21,7 +21,7 @@ KNOWN = 113
 
 @pytest.mark.parametrize("origin", ["b2", "b3"])
 def test_every_search_comes_near_the_price_of_an_earlier_release(origin):
-    """From `b2` the origin must send again after an answer. From both, a lost site leaves one correct node."""
+    """From `b2` the origin must send again after an answer. A lost site leaves one correct node."""
     problem = Problem.on_network(NETWORK, ["outage:1@site"]).from_origin(origin)
     for seed in range(20):
         finds = [found for harvest in solve(problem, Limits(), seed) for found in harvest.found]

@@ -25,8 +25,7 @@ typedef uint8_t Extra __attribute__((vector_size(MAX_COUNTERS))); /* a node's fa
              left_ && (wire = half_ + __builtin_ctzll(left_), true); left_ &= left_ - 1)
 
 typedef struct {
-    const Rule *rule;
-    int wire, counter[MAX_TESTS];
+    uint8_t wire, tests, counter[MAX_TESTS], count[MAX_TESTS];
 } Term;
 
 /* One node. Tests of the same messages share a counter, which has the largest of their counts. */
@@ -62,7 +61,7 @@ static bool only_forwards(const Rule *rule) {
 static bool add_term(Gate *gate, const Rule *rule, int wire) {
     if (gate->terms == MAX_TERMS) return false;
     Term *term = &gate->term[gate->terms++];
-    *term = (Term){rule, wire};
+    *term = (Term){(uint8_t)wire, (uint8_t)rule->tests};
     for (int index = 0; index < rule->tests; index++) {
         const Test *test = &rule->test[index];
         Test *counter = gate->counter;
@@ -72,7 +71,8 @@ static bool add_term(Gate *gate, const Rule *rule, int wire) {
         if (counter == gate->counter + MAX_COUNTERS) return false;
         if (counter == gate->counter + gate->counters) gate->counter[gate->counters++] = *test;
         if (counter->count < test->count) counter->count = test->count;
-        term->counter[index] = (int)(counter - gate->counter);
+        term->counter[index] = (uint8_t)(counter - gate->counter);
+        term->count[index] = (uint8_t)test->count;
     }
     return true;
 }
@@ -171,6 +171,8 @@ static inline bool any_lane(const Lanes *lanes) {
 /* Counts the messages that a node has been sent by the nodes in `from`. */
 INLINE void count_mail(const Circuit *circuit, const Gate *gate, const Lanes *sent, Nodes from,
                        Counts counts) {
+    Lanes mail[MAX_TYPES][MAX_NODES];
+    Nodes opened[MAX_TYPES] = {0}; /* the senders for which `mail` has been filled in */
     for (int index = 0; index < gate->counters; index++) {
         const Test *counter = &gate->counter[index];
         Lanes *at_least = counts[index];
@@ -178,9 +180,13 @@ INLINE void count_mail(const Circuit *circuit, const Gate *gate, const Lanes *se
         at_least[0] = ~(Lanes){0};
         for (int count = 1; count <= counter->count; count++)
             at_least[count] = (Lanes){0};
-        EACH (sender, counter->senders & from) {
+        EACH (sender, counter->senders & from & ~opened[counter->type]) {
             Wires wires = gate->hears & circuit->of_type[counter->type] & circuit->gate[sender].own;
-            Lanes arrived = ANY_OF(sent, wires);
+            mail[counter->type][sender] = ANY_OF(sent, wires);
+        }
+        opened[counter->type] |= counter->senders;
+        EACH (sender, counter->senders & from) {
+            Lanes arrived = mail[counter->type][sender];
             seen += seen < counter->count;
             for (int count = seen; count > 0; count--)
                 at_least[count] |= at_least[count - 1] & arrived;
@@ -195,10 +201,10 @@ INLINE void find_holding(const Gate *gate, Counts counts, const Extra *extra, in
         holding[wire] = (Lanes){0};
     for (const Term *term = gate->term; term < gate->term + gate->terms; term++) {
         Lanes holds = ~(Lanes){0};
-        for (int index = 0; index < term->rule->tests; index++) {
-            int needed = term->rule->test[index].count - (*extra)[term->counter[index]];
+        for (int index = 0; index < term->tests; index++) {
+            int needed = term->count[index] - (*extra)[term->counter[index]];
             holds &= counts[term->counter[index]][needed > 0 ? needed : 0];
         }
-        if (term->rule->tests || value == 0) holding[term->wire] |= holds;
+        if (term->tests || value == 0) holding[term->wire] |= holds;
     }
 }

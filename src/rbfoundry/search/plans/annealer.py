@@ -77,6 +77,11 @@ class Annealer:
     def give_traces(self, traces: Traces) -> None:
         lib.annealer_give_traces(self._native, ffi.from_buffer("Trace[]", traces), len(traces))
 
+    @property
+    def flaws_left(self) -> int:
+        """Of the wiring at which the last run ended."""
+        return int(self._progress.flaws)
+
     def flaws(self, annealed: Annealed) -> float:
         """How many of the known scenarios beat it."""
         return self._progress.flaws if self._load(annealed) else math.inf
@@ -108,7 +113,12 @@ class Annealer:
             round(cooling.least_ending + cooling.ending * slices),
         )
         is_hopeful, recent_price = progress.flaws <= cooling.most_flaws, progress.price
+        fewest, proofs, gained = math.inf, progress.proofs, 0
         for done in range(round(cooling.overtime * ending) if is_hopeful else 0):
+            if progress.flaws < fewest or progress.proofs > proofs:
+                fewest, proofs, gained = min(fewest, progress.flaws), progress.proofs, done
+            elif done > gained + cooling.patience * ending:
+                break
             recent_price += (progress.price - recent_price) / _RECENT_SLICES
             is_mended = done >= ending and progress.best_price <= progress.price + unit
             if is_mended or progress.best_price <= enough or recent_price >= bar * cooling.doubt:
@@ -121,7 +131,7 @@ class Annealer:
             yield from self._quench(unit, 3 + round(cooling.quench * slices))
         return self._best(start.vote)
 
-    def net(self, annealed: Annealed) -> Generator[None, None, Net | None]:
+    def net(self, annealed: Annealed) -> Net | None:
         """Its rules as a threshold circuit, without the terms that a proved wiring can do without.
 
         A proof for each term would take seconds. So terms go if the known scenarios allow it, and one proof
@@ -131,7 +141,6 @@ class Annealer:
             if not self._load(annealed):
                 return None
             net = self._net(annealed, spare=left > 0)
-            yield
             if not left or lib.annealer_confirm(self._native):
                 break
         return net
@@ -225,6 +234,7 @@ def _tactics(cooling: Cooling) -> Any:
     names = "again starving decay promotion restraint haste haste_again near_miss hope proof_states"
     fields = {
         "edits": edits,
+        "further_audits": cooling.further_audits,
         "audit_states": round(cooling.audit_states),
         "reweigh_period": round(cooling.reweigh_period),
     }

@@ -66,7 +66,7 @@ class Layout:
 
     @property
     def origin_relays(self) -> bool:
-        """Whether a wiring's origin may send a second signal, once it has heard that another has the value."""
+        """Whether a wiring's origin may send a second signal, on hearing that another has the value."""
         return self.sure_of_itself and not any(self.adversary.liar_sets)
 
     @cached_property

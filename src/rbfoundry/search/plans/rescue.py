@@ -22,7 +22,6 @@ _THRESHOLD_RESCUE = (
     0.25  # of that, which is enough since that search has its quickest protocols almost at once
 )
 _LEADING = 0.25  # of that, while it has the best plan
-_ALONE = 0.5  # of that, while the annealers have no plan
 _PATIENCE = 1500  # its own steps without a gain, which halve its share
 _TOLERANCE = 0.1  # by which it may be dearer than the best, for a third of that share
 
@@ -48,10 +47,10 @@ class Rescue:
 
     def steps_due(self, price: float, *, is_far_off: bool, is_alone: bool) -> int:
         """Of the sidelines, after a step of the annealers. They are `alone` while those have no plan."""
-        self._waited += 1
-        is_needed = price == math.inf and self._waited > 2 * self._ground.tactics.head_start
+        self._waited, tactics = self._waited + 1, self._ground.tactics
+        is_needed = price == math.inf and self._waited > 2 * tactics.head_start
         for sideline in () if is_far_off and not is_alone else self._sidelines:
-            sideline.due += _MOST_SHARE * sideline.share(price, is_needed, is_alone)
+            sideline.due += _MOST_SHARE * sideline.share(price, is_needed, is_alone * tactics.building)
         return sum(int(sideline.due) for sideline in self._sidelines)
 
     def step(self) -> None:
@@ -84,11 +83,11 @@ class _Sideline:
         self.due, self._idle = self.due - 1, self._idle + 1
         next(self._steps)
 
-    def share(self, price: float, is_needed: bool, is_alone: bool) -> float:
+    def share(self, price: float, is_needed: bool, alone: float) -> float:
         if price == math.inf:
             return max(self._rescue * is_needed, self._promise)
-        if is_alone:
-            return max(_ALONE * (self._cheapest <= price), self._promise)
+        if alone:
+            return max(alone * (self._cheapest <= price), self._promise)
         standing = _LEADING * math.exp(-max(self._cheapest / price - 1, 0) / _TOLERANCE)
         return max(standing, self._promise) / (1 + (self._idle / _PATIENCE) ** 2)
 

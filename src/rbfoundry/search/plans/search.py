@@ -87,22 +87,21 @@ class PlanSearch:
             self.clock += 1
             yield True
 
-    def hand_over(self) -> Iterator[None]:
+    def hand_over(self) -> None:
         """Takes the cheapest plan to the checker, and the next for as long as they are refused.
 
-        A run that is under way may lose its place.
+        It takes no step, so that no turn ends halfway. A run that is under way may lose its place.
         """
         while (
             self._lines and (line := min(self._lines, key=lambda one: one.price)).price < self.referee.price
         ):
-            net = yield from line.net()
+            net = line.net()
             if net and self.referee.is_bulky(net):
                 self._bulky = min((line.price, net), self._bulky or (math.inf, net), key=lambda one: one[0])
             elif net:
                 self._judged(partial(self.referee.judge, net), partial(self._shape, line), line.parent)
             if line.price < self.referee.price:
                 line.refuse()
-            yield
 
     def hand_over_bulky(self) -> None:
         """The cheapest plan that was too large for a quick proof, if nothing else comes near it."""
@@ -125,22 +124,34 @@ class PlanSearch:
         if price == math.inf and self.clock and self._rescue.has_flood:
             return self._rescue.flood()
         if self._ground.is_dense and self._repairs.failing and self._committees.is_new and self.clock:
-            return self._start_afresh(steps)
-        if line and line.runs == 1 and line.price == math.inf and self.is_far_off and self._repairs.count > 1:
-            return self._go_on(line, steps)
+            return self._start_afresh(steps, 1)
+        if self.is_far_off and (unmended := self._unmended()):
+            return self._go_on(unmended, steps)
         if self._repairs.count < tactics.opening and promise > 0.5:
             return self._repair()
         if line and line.price == price < math.inf and not line.idle and line.runs < tactics.eager_runs:
             return self._go_on(line, steps)
         need = max(self._repairs.failing**2, self.is_far_off)
         odds: dict[Callable[[], Iterator[None]], float] = {
-            self._repair: tactics.shape_odds * promise,
-            partial(self._start_afresh, steps): tactics.fresh_odds + tactics.rescue_odds * need,
+            self._repair: tactics.shape_odds * promise / (1 + tactics.souring * self._repairs.failures),
+            partial(self._start_afresh, steps, self._committee_share()): tactics.fresh_odds
+            + tactics.rescue_odds * need,
         }
         if line:
-            odds[partial(self._go_on, line, steps)] = 1 / (1 + line.idle)
+            odds[partial(self._go_on, line, steps)] = 1 / (
+                1 + line.idle if line.price < math.inf else line.runs**2
+            )
             odds[partial(self._vary, line, steps)] = tactics.variant_odds * (price < math.inf)
         return self._random.choices(list(odds), list(odds.values()))[0]()
+
+    def _unmended(self) -> Line | None:
+        """A line that its first run has left with few flaws, or the most promising one if it has many."""
+        waiting = [line for line in self._lines if line.runs == 1 and line.price == math.inf]
+        near = (
+            line for line in waiting if line.flaws <= self._tactics.few_flaws and line.energy < self.price
+        )
+        best = self._promising() if self._repairs.count > 1 else None
+        return min(near, key=self._standing, default=best if best in waiting else None)
 
     def _standing(self, line: Line) -> float:
         """A line with flaws is not trusted to beat the best plan, unless that is far dearer."""
@@ -162,9 +173,11 @@ class PlanSearch:
             line.parent = line.parent or parent
             yield from line.run(steps, warmth, _HOPE * self.price)
             self._lines = [one for one in dict.fromkeys([*self._lines, line]) if one.energy < math.inf]
-            self._lines = sorted(self._lines, key=lambda one: (one.price > self.price, self._standing(one)))[
-                :_LINES
-            ]
+            if len(self._lines) > _LINES:
+                earlier = (one for one in self._lines if one is not line)
+                self._lines.remove(
+                    max(earlier, key=lambda one: (one.price > self.price, self._standing(one)))
+                )
 
     def _repair(self) -> Iterator[None]:
         if taken := self._repairs.take_net():
@@ -182,8 +195,8 @@ class PlanSearch:
         warmth = tactics.warmth * self._random.lognormvariate(0, tactics.warmth_spread)
         return self._try(line, steps, min(warmth, 1) if line.idle else tactics.gaining_warmth)
 
-    def _start_afresh(self, steps: int) -> Iterator[None]:
-        if not self._committees.is_spent and self._random.random() < self._committee_share():
+    def _start_afresh(self, steps: int, committee_share: float) -> Iterator[None]:
+        if not self._committees.is_spent and self._random.random() < committee_share:
             yield from self._try((yield from self._committees.fresh()), steps, 1)
         else:
             yield from self._try((yield from WiringLine.fresh(self._ground)), steps, 1)
@@ -192,7 +205,7 @@ class PlanSearch:
         """Under dense faults a committee is the quickest way to a first plan, and usually to the best."""
         is_stuck = self.price == math.inf and self.clock > self._tactics.head_start / 4
         if self._ground.is_dense:
-            return 0.7 if is_stuck else 1
+            return self._tactics.committee_share * self._committees.luck
         return 0.3 if is_stuck or self._ground.writers >= DENSE_WRITERS - 1 else 0
 
     def _vary(self, line: Line, steps: int) -> Iterator[None]:
@@ -206,7 +219,7 @@ class PlanSearch:
                 variant, warmth = (yield from self._committees.fresh(line.committee.members)), 1
             else:
                 variant = yield from line.relaying()
-        elif line.charges and (net := (yield from line.net())):
+        elif line.charges and (net := line.net()):
             variant, warmth = (yield from WiringLine.reading(self._ground, net)), self._tactics.repair_warmth
         yield from self._try(variant, steps, warmth, line.parent)
 

@@ -70,7 +70,7 @@ def solve(
                 if search.price < referee.price and (
                     is_over or is_awaited or stopping.may_check(search.clock)
                 ):
-                    yield from search.hand_over()
+                    search.hand_over()
                 is_over = is_over and (meets(referee.price) or spent >= budget.seconds_for_first)
                 if is_over or stopping.may_be_bulky(search.clock):
                     search.hand_over_bulky()
@@ -79,8 +79,9 @@ def solve(
             ground.enough = bound if meets(referee.price) else max(bound, limits.budget or 0)
             yield
 
-    for _ in chain(steps(), [None]):
+    for is_last in chain(steps(), [True]):
         harvest, referee.harvest = referee.harvest, Harvest(screened=_STEP_EDITS)
+        harvest.is_last = bool(is_last)
         spent += time.thread_time() - began
         yield harvest
         began = time.thread_time()

@@ -51,14 +51,16 @@ class Cooling(Struct, frozen=True):
     hope: float = 0.3
     reweigh_period: float = 8000
     audit_states: float = 200
+    further_audits: int = 12
     proof_states: int = 10_000
 
     # After the cooling, flaws cost ever more until one wiring is proved. That one is then quenched.
     ending: float = 0.12  # as a share of the cooling
     least_ending: float = 7  # slices more
-    overtime: float = 8  # the most endings
-    pressure: float = 3  # by which the weights have grown after one
-    ending_focus: float = 0.8
+    overtime: float = 16  # the most endings
+    patience: float = 4  # endings in which the flaws get no fewer, and no wiring is free of known ones
+    pressure: float = 2.6  # by which the weights have grown after one
+    ending_focus: float = 0.75  # takes the place of `focus`
     firmness: float = 0.6  # a new scenario's first weight grows by this power of that
     quench: float = 0.15
     quench_patience: int = 8  # slices, for which it goes on after a gain
@@ -113,7 +115,6 @@ _BRISK = Cooling(
     restraint=0.75,
     audit_states=80,
     least_ending=3,
-    overtime=8,
     most_flaws=40,
     quench=0.12,
     quench_patience=3,
@@ -156,7 +157,17 @@ class PlanTactics(Struct, frozen=True):
     # The odds of what is done next, against 1 for another run of a good line that has just gained.
     shape_odds: float = 2
     shape_tolerance: float = 0.06  # they are 1/e of that if its forecast is dearer by this share
+    souring: float = 0.4  # they are divided by 1 plus this for each repair that has failed
+    few_flaws: float = 8  # with which a first run is followed at once by a stubborn one
+    committee_share: float = 0.8  # of the new starts under dense faults, if committees do start
     fresh_odds: float = 0.03
     variant_odds: float = 0.07
     rescue_odds: float = 0.7  # of a new start, while there is no plan or no shape
     head_start: float = 350  # steps without a plan, of which the sidelines wait for two
+    building: float = 0.2  # of the most share, for a sideline that has the only plan
+
+
+_ANNEALING = PlanTactics(head_start=1000, building=0.05)
+TEAM = PlanTactics(), PlanTactics(head_start=60, building=1), _ANNEALING, _ANNEALING
+"""For the searches of one origin, in turn. On a sparse network only the construction is sure of a plan, but
+an annealed one costs far less. So the second search builds early, and the next two need not."""

@@ -1,6 +1,6 @@
 """The native annealer for one committee. It releases the GIL, and returns after its work."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Iterator
 from random import Random
 
 from rbfoundry.core.protocol import ORIGIN, mask, ranks
@@ -105,13 +105,12 @@ class CommitteeAnnealer:
                     lib.annealer_resume(self._native)
             yield
 
-    def net(self) -> Generator[None, None, Net]:
+    def net(self) -> Net:
         """The best plan, without the terms and inputs that it can do without."""
         lib.annealer_resume(self._native)
         for kind in (lib.FINAL, lib.VOTE, lib.UNIQUE):
             for node in range(self._layout.n):
                 lib.annealer_tidy(self._native, KINDS * node + kind)
-            yield
         plan, gates = self._progress.now, dict[int, Gate]()
 
         def place(slot: int) -> int:

@@ -20,7 +20,7 @@ from rbfoundry.search.plans.shapes.shape import CommitteeRules, Shape
 from rbfoundry.search.plans.voting import Vote
 
 _MOST_CASES, _MOST_RELAYED_CASES = 2_000_000, 500_000  # at 27 bytes each
-_FIRST_TRIES = 6
+_FIRST_TRIES = 3
 _CASES_A_RUN = 200_000  # that double the length of a run
 
 
@@ -101,7 +101,7 @@ class CommitteeLine(Line):
     def charges(self) -> Charges | None:
         return self._annealer.charges
 
-    def net(self) -> Steps[Net | None]:
+    def net(self) -> Net:
         return self._annealer.net()
 
     def shape(self) -> Shape:
@@ -127,13 +127,18 @@ class Committees:
     """Gives each of the smallest committees once, the most promising first. It then goes round again."""
 
     def __init__(self, ground: Ground) -> None:
-        self._ground, self._has_started, self._tries = ground, False, 0
+        self._ground, self._starts, self._tries = ground, 0, 0
         self.is_spent = not ground.suits_committees
 
     @property
     def is_new(self) -> bool:
         """Whether none has had a start yet, and the likeliest have not all been tried."""
-        return not (self._has_started or self.is_spent) and self._tries < _FIRST_TRIES
+        return not (self._starts or self.is_spent) and self._tries < _FIRST_TRIES
+
+    @property
+    def luck(self) -> float:
+        """About the share of them that have had a start. Where links are few, none may ever have one."""
+        return (self._starts + 1) / (self._tries + 1)
 
     @cached_property
     def _chooser(self) -> Chooser:
@@ -144,7 +149,7 @@ class Committees:
         ground, chooser, self._tries = self._ground, self._chooser, self._tries + 1
         if not (members := chooser.members(like)):
             if not like:
-                self.is_spent = not self._has_started
+                self.is_spent = not self._starts
                 del self._chooser
             return None
         voters = ground.voting.fewest(chooser.by_distance(members, members))
@@ -155,7 +160,7 @@ class Committees:
         most_late = ground.random.choice([1, ground.tactics.committee.most_late])
         for committee in dict.fromkeys(committees):
             if line := (yield from CommitteeLine.started(ground, committee, vote, most_late)):
-                self._has_started = True
+                self._starts += 1
                 return line
         chooser.shun_gaps()
         return None

@@ -24,6 +24,7 @@ class Line(ABC):
         self._ground = ground
         self.parent = b""  # the digest of the shape that it came from
         self.runs = self.idle = 0  # all of them, and those since it last gained
+        self.flaws = math.inf  # the known scenarios that beat it when its last run ended
         self._refused: Charges | None = None
 
     @property
@@ -56,7 +57,7 @@ class Line(ABC):
     def charges(self) -> Charges | None: ...
 
     @abstractmethod
-    def net(self) -> Steps[Net | None]:
+    def net(self) -> Net | None:
         """Its best plan."""
 
     @abstractmethod

@@ -39,9 +39,14 @@ class Repairs:
         return len(self._made)
 
     @property
+    def failures(self) -> int:
+        """The repairs that ended with flaws."""
+        return sum(not one.is_right for one in self._made)
+
+    @property
     def failing(self) -> float:
-        """The share of the repairs that ended with flaws. It is 1 until there has been one."""
-        return sum(not one.is_right for one in self._made) / self.count if self._made else 1
+        """Their share. It is 1 until there has been one."""
+        return self.failures / self.count if self._made else 1
 
     @property
     def forecast(self) -> float | None:

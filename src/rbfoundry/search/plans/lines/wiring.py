@@ -87,7 +87,7 @@ class WiringLine(Line):
     def charges(self) -> Charges | None:
         return self._best.charges
 
-    def net(self) -> Steps[Net | None]:
+    def net(self) -> Net | None:
         return self._annealer.net(self._best)
 
     def shape(self) -> Shape:
@@ -111,6 +111,7 @@ class WiringLine(Line):
         ended = yield from self._annealer.run(
             self._best, steps, warmth, min(bar, self.price), self._ground.enough
         )
+        self.flaws = self._annealer.flaws_left
         self._best = min(ended, self._best, key=lambda one: (not one.charges, one.energy))
 
 

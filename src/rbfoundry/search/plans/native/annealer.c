@@ -111,6 +111,8 @@ static void examine(Annealer *a) {
         return;
     }
     int delay = prove(a);
+    for (int left = a->tactics->further_audits; delay < 0 && a->network->hostile && left--;)
+        audit(a);
     if (delay < 0) return;
     progress->best = progress->now, progress->best_price = progress->price;
     progress->best_delay = delay, progress->best_sends = most_sends(progress->now.heard);
