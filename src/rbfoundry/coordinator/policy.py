@@ -56,6 +56,8 @@ MOST_SEEDS, MOST_OWED_SEEDS = 16, 4
 SPARE_WORTH, SPARE_CPU = 2.5, 2.5
 """The groups that a lone request counts as on workers that would be idle, and their most CPU time. The
 request waits for the slowest of them, which is often one that began badly."""
+SIDE_BY_SIDE = 2
+"""With so many workers for each open origin, every seed of a lone request has at most that CPU time."""
 SEEDS_A_SECOND = 2
 """A search that goes on may have so many more workers for each CPU-second that it has had."""
 

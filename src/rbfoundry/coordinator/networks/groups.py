@@ -40,8 +40,9 @@ from rbfoundry.coordinator.queues import KeyedQueue
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.core.problem import ProblemId
 
-TOGETHER_SECONDS = 0.1
-"""Idle workers join a round only this soon after it began, since the request waits for the last of them."""
+TOGETHER_SECONDS, LATE_SECONDS = 0.1, 1.25
+"""Idle workers join a round only so soon after it began, since the request waits for the last of them. The
+second holds while none of its turns has ended, which shows that the origin is hard."""
 TICK_SECONDS = 0.5
 """How often the clock of a `--time` is saved."""
 
@@ -336,7 +337,8 @@ class Groups:
             return None
         if need.is_open:
             return Urgency.OPEN if its_round.running < policy.most_turns(stake.search.aim) else None
-        is_young = self.clock <= its_round.began_at + TOGETHER_SECONDS and need.seconds == math.inf
+        waited, is_whole = self.clock - its_round.began_at, its_round.running == its_round.started
+        is_young = waited <= (LATE_SECONDS if is_whole else TOGETHER_SECONDS) and need.seconds == math.inf
         has_room = stake.running and not stake.is_bulk and its_round.started < policy.MOST_SEEDS
         return Urgency.SPARE if is_young and has_room else None
 
@@ -396,16 +398,20 @@ class Groups:
         return job
 
     def _part(self, group: Group, problem_id: ProblemId, need: Need | None, is_spare: bool) -> Part:
+        """Seeds that search side by side end together, however late they have joined."""
         stake = group.stakes[problem_id]
+        late = self.clock - stake.round.began_at if is_spare and stake.round else 0.0
+        is_roomy = self.workers >= policy.SIDE_BY_SIDE * self.problems and not stake.is_bulk
+        is_brief = is_spare or (is_roomy and need is not None and need.seconds == math.inf)
         return Part(
             problem_id,
             prices=stake.pricing is Pricing.OWED,
-            cpu_seconds=need.cpu_seconds if need else 0.0,
+            cpu_seconds=need.cpu_seconds - late if need else 0.0,
             persists=need is not None and need.seconds < math.inf,
             worth=max(stake.share, stake.search.worth, policy.SPARE_WORTH * is_spare),
             stream=stake.search.streams,
             searched=stake.problem.record.effort.seconds,
-            ends_after=policy.SPARE_CPU if is_spare else need.ends_after if need else None,
+            ends_after=policy.SPARE_CPU - late if is_brief else need.ends_after if need else None,
             until_age=need.until_age if need else None,
         )
 
