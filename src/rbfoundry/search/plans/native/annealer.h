@@ -41,7 +41,7 @@ typedef struct {
     float hope;   /* the share of the scenarios' weight that any other edit is expected to save, at most */
     bool tidying; /* a wiring is also better if it is as cheap, and has smaller rules */
     int audit_states, proof_states; /* for one placement: after any edit, and in a proof */
-    int further_audits; /* after a proof has failed */
+    int further_audits;             /* after a proof has failed */
     int reweigh_period;             /* work */
 } Tactics;
 
