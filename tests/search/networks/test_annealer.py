@@ -1,6 +1,6 @@
 """The annealer over wirings, against both checkers on drawn networks."""
 
-from itertools import combinations_with_replacement
+from itertools import combinations, combinations_with_replacement
 from random import Random
 
 import pytest
@@ -11,6 +11,8 @@ from rbfoundry.core.protocol import ORIGIN
 from rbfoundry.language.plan_bounds import floors
 from rbfoundry.language.tariff import Charges
 from rbfoundry.search.goal import Limits
+from rbfoundry.search.nodes.net import WIDTH
+from rbfoundry.search.plans._native import lib
 from rbfoundry.search.plans.annealer import Annealed, Annealer
 from rbfoundry.search.plans.layout import Layout
 from rbfoundry.search.plans.referee import PlanReferee
@@ -20,6 +22,7 @@ from rbfoundry.search.plans.voting import Voting
 from rbfoundry.search.plans.wirings import blank, fitted, read
 from testbed.networks.known import problem_of
 from testbed.networks.realistic import drawn_network
+from testbed.networks.topologies import graph
 from tests.search.annealing import anneal, assert_proven, solvable
 from tests.search.on_networks import finished, patient_check
 
@@ -74,6 +77,18 @@ def test_a_circuit_that_it_wrote_is_read_back_as_the_same_messages():
     wiring = fitted(wiring, annealed.vote.voters, layout, rng)
     assert annealer.flaws(annealed._replace(wiring=wiring)) == 0
     assert list(map(int.bit_count, wiring.heard)) == list(map(int.bit_count, annealed.wiring.heard))
+
+
+def test_under_many_placements_only_signals_that_two_values_can_reach_take_a_lock():
+    problem, rng = graph([3] * 5, combinations(range(5), 2), ["crash:3", "byzantine:2"]), Random(1)
+    annealer, annealed = next(
+        one for _ in range(20) if (one := anneal(problem, Limits(), rng, 40))[1].charges
+    )
+    net = annealer.net(annealed)
+    finals = [gate for slot, gate in net.gates.items() if slot % WIDTH == lib.FINAL]
+    assert finals
+    assert all(term.relay for gate in finals for term in gate)
+    assert_proven(problem, annealer, annealed)
 
 
 def test_an_improvement_that_the_checker_cannot_verify_is_not_handed_over():

@@ -147,11 +147,12 @@ class Annealer:
 
     def _net(self, annealed: Annealed, *, spare: bool) -> Net:
         gates: dict[int, Gate] = {}
-        sent = reduce(or_, annealed.wiring.heard)
+        sent, relays_final = reduce(or_, annealed.wiring.heard), self._layout.relays_final
         for node in range(self._layout.n):
             first = KINDS * node
             final = self._terms(first + lib.FINAL, relay=False, thin=spare)
-            gates[delivery(node)] = gates[WIDTH * node + lib.FINAL] = final
+            gates[WIDTH * node + lib.FINAL] = tuple(term._replace(relay=relays_final) for term in final)
+            gates[delivery(node)] = final
             if kinds := [kind for kind in range(lib.FINAL) if (sent & ~BROADCAST) >> first + kind & 1]:
                 unique = self._terms(first + lib.UNIQUE, relay=True, thin=spare)
                 for kind in kinds:

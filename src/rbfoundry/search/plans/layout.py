@@ -17,6 +17,7 @@ from rbfoundry.search.nodes.net import WIDTH, Net, renumbered
 from rbfoundry.search.plans._native import lib
 
 _MOST_HOPS = 40  # on the slowest link, that a run without a limit on delay can be timed for
+_MANY_PLACEMENTS = 320
 _NO_LINK = Link(0, 0)  # no gate reads over it
 
 
@@ -68,6 +69,13 @@ class Layout:
     def origin_relays(self) -> bool:
         """Whether a wiring's origin may send a second signal, on hearing that another has the value."""
         return self.sure_of_itself and not any(self.adversary.liar_sets)
+
+    @property
+    def relays_final(self) -> bool:
+        """Whether a wiring's FINAL signals are written as relays. Their locks decide nothing, yet each may
+        double a proof's time. Where proofs are quick they stay, since they tell that kind from UNIQUE.
+        """
+        return bool(self.covering.liars) and len(self.adversary.placements) > _MANY_PLACEMENTS
 
     @cached_property
     def silences(self) -> list[tuple[int, Pairs]]:

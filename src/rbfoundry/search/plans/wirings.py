@@ -36,7 +36,7 @@ def blank(n: int) -> Wiring:
 def read(net: Net, layout: Layout) -> Wiring:
     """A signal's kind is guessed from its gate. The guess is right for what an annealer has written."""
     gates = layout.within_links(net).gates
-    kinds = {slot: _kind(gate, gates[delivery(slot // WIDTH)]) for slot, gate in gates.items()}
+    kinds = {slot: _kind(gate, gates[delivery(slot // WIDTH)], layout) for slot, gate in gates.items()}
 
     kinds |= {slot: lib.UNIQUE * layout.origin_relays for slot in range(1, WIDTH) if slot in gates}
 
@@ -96,11 +96,15 @@ def _vote(node: int) -> int:
     return int(KINDS * node + lib.AUTHENTIC)
 
 
-def _kind(gate: Gate, delivering: Gate) -> int:
+def _kind(gate: Gate, delivering: Gate, layout: Layout) -> int:
     sends = [term for term in gate if not term.relay]
     lone = reads(tuple(term for term in sends if sum(least for least, _ in term.quorums) == 1))
     if lone & ~BROADCAST:
         return int(lib.HEARD)
     if lone or 0 < len(sends) < len(gate):
         return int(lib.AUTHENTIC)
-    return int(lib.FINAL if sends and reads(gate) == reads(delivering) else lib.UNIQUE)
+    if not sends and layout.relays_final:
+        is_final = {term.quorums for term in gate} == {term.quorums for term in delivering}
+    else:
+        is_final = bool(sends) and reads(gate) == reads(delivering)
+    return int(lib.FINAL if is_final else lib.UNIQUE)
