@@ -95,7 +95,7 @@ _add("4 votes are not saved", "a_restart_keeps_its_vote",
      _VOTING + "save", "", "self._unsaved.clear()")
 _add("4 it votes without holding", "a_vote_is_no_receipt_for_a_body_that_has_not_come",
      _VOTING + "may_begin", "instance.slot < row.at.held", "True")
-_add("4 it votes in an ended epoch without liars", "a_straggler_does_not_deliver_alone",
+_add("4 it votes in an ended epoch without liars", "a_closed_epoch_forges_at_a_new_member",
      _VOTING + "_has_ended", "context.entered.number", "context.folder.closed",
      _VOUCHING + "_hold", "row.stream.epoch == context.entered.number and ", "")
 _add("4 it stops voting in an open epoch among liars", "a_change_overtakes_an_accepted_broadcast",
@@ -455,4 +455,7 @@ _add("1 a blank folder awaits every peer", "an_emptied_member_recovers_beside_a_
      "starting.witnesses:Witnesses.ask_again", "", "return []")
 _add("a receipt keeps a removed name", "an_old_receipt_that_names_a_removed_origin_is_no_sign_of_a_restore",
      _RECEIPTS + "_take_in", "context.has_stayed(name, epoch)", "True")
+_add("6 uniform counts those that have drained",
+     "a_straggler_delivers_nothing_uniform_that_only_it_would_owe",
+     _VOUCHING + "_deliver", "peer not in moved", "True")
 # fmt: on

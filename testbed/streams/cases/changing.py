@@ -415,3 +415,15 @@ def a_removed_member_votes_on_though_it_may_not_deliver():
     world.run(3 * A_WHILE)
     assert world.who_has(call.payload) == "ab"
     world.rest()
+
+
+def a_straggler_delivers_nothing_uniform_that_only_it_would_owe():
+    """c does not hear the new members, so it stays in the epoch that the others have drained."""
+    world = World.running("uniform-liar-4")
+    world.split("abcd", "abdefg")
+    world.change("defg", via="d")
+    world.run(A_WHILE)
+    call = world.send("c", wait=A_WHILE)
+    assert world["c"].epoch == 1 and world.holders(call.payload) >= {*"abcd"}
+    assert "c" not in world.who_has(call.payload)
+    world.rest()

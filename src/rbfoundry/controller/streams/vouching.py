@@ -214,8 +214,10 @@ class Vouching:
             limit, trusts_decision = now.reach(size, context.backed(row), at.done), False
         elif epoch.uniform or epoch.has_liars:
             limit, trusts_decision = at.stable, not epoch.uniform
-            if epoch.uniform and epoch.is_mixed:
-                limit = min(limit, now.reach(QUORUM, context.backed(row), at.done))
+            if epoch.uniform:  # A peer that has moved on may have drained before it passed the slot.
+                moved = {peer for peer in now.bits if peer.standing and peer.standing.entered > now.number}
+                counts = {peer: count for peer, count in context.backed(row).items() if peer not in moved}
+                limit = min(limit, now.reach(QUORUM, counts, at.done))
         else:
             limit, trusts_decision = at.count, True
         signed_since = self._meetings.signed_since(row.stream)
