@@ -36,7 +36,7 @@ from rbfoundry.system.tasks import wait_at_most
 PLAN_SECONDS, BUSY_PLAN_SECONDS = 0.1, 0.025
 """How often the scheduler's timers are looked at. News is planned for at once."""
 PLAN_GAP, LONGEST_PLAN_GAP = 20e-6, 0.01
-"""The least time between two plans that have finished their work, for each worker and in all."""
+"""The rest after a plan that has finished its work, for each worker and at most. News gathers meanwhile."""
 LISTED_A_SECOND = 600
 """The workers and searches that overviews look at, while nobody asks for a fresh one."""
 
@@ -85,7 +85,7 @@ class Coordinator:
         self._peer_of: dict[str, Peer] = {}
         self._workers_at: dict[Peer, set[str]] = {}
         self._planning: asyncio.Handle | None = None
-        self._plan_at, self._planned_at = math.inf, -math.inf
+        self._plan_at, self._rests_until = math.inf, -math.inf
         self._overview, self._observed_at = m.Overview(), -math.inf
         self._viewers: list[asyncio.Future[None]] = []
         self._is_viewed = asyncio.Event()
@@ -284,29 +284,28 @@ class Coordinator:
     # Directing workers
 
     def _plan_soon(self, seconds: float = 0.0) -> None:
-        """On a large cluster, one plan takes in the news of several polls."""
         now = time.monotonic()
-        if self.scheduler and not self.scheduler.is_behind:
-            gap = min(len(self.scheduler.workers) * PLAN_GAP, LONGEST_PLAN_GAP)
-            seconds = max(seconds, self._planned_at + gap - now)
-        if (due := now + seconds) < self._plan_at:
+        if (due := max(now + seconds, self._rests_until)) < self._plan_at:
             if self._planning:
                 self._planning.cancel()
-            self._planning, self._plan_at = asyncio.get_running_loop().call_later(seconds, self._plan), due
+            self._planning, self._plan_at = asyncio.get_running_loop().call_later(due - now, self._plan), due
 
     def _plan(self) -> None:
-        self._plan_at, self._planned_at = math.inf, (now := time.monotonic())
+        """A long plan is followed by as long a rest, in which the loop turns quickly for all else."""
+        self._plan_at, now, began = math.inf, time.monotonic(), time.thread_time()
         if scheduler := self.scheduler:
-            self._beacon.feed(
-                m.Alive(scheduler.lead, now < min(self._asked, default=now) + timing.OUT_OF_TOUCH)
-            )
-            self._plan_soon(BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS)
+            in_touch = now < min(self._asked, default=now) + timing.OUT_OF_TOUCH
+            self._beacon.feed(m.Alive(scheduler.lead, in_touch))
+            self._plan_soon(PLAN_SECONDS)  # In case this plan raises.
             for worker in scheduler.plan(now, one_slice):
                 if worker.pressing == worker.number:
                     self._polls.release(worker.name)
-            if scheduler.is_behind and scheduler.informed:  # The pause lets the new orders out first.
-                as_long = 0.0 if scheduler.is_adopting else time.monotonic() - now
-                self._plan_soon(as_long + 2 * SLICE_SECONDS)
+            took, gap = time.thread_time() - began, min(len(scheduler.workers) * PLAN_GAP, LONGEST_PLAN_GAP)
+            if scheduler.is_behind:
+                gap = 2 * SLICE_SECONDS + took * (not scheduler.is_adopting)
+            self._plan_at, self._rests_until = math.inf, time.monotonic() + gap
+            usual = BUSY_PLAN_SECONDS if scheduler.is_pressed else PLAN_SECONDS
+            self._plan_soon(0.0 if scheduler.is_behind and scheduler.informed else usual)
             if scheduler.has_news(now):
                 self._has_news.set()
 

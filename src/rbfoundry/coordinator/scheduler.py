@@ -137,6 +137,8 @@ class Scheduler:
         self.informed = was_informed and not changes.fresh
         yield from self.searches.update_batches(changes)
         self._began = self._began if was_informed else now
+        for name in () if was_informed else self._unheard:  # No poll is taken while the open work is listed.
+            self.workers[name].heard = now
         self.hosting.inherits_until = self._began + timing.LEASE
         self.informed = changes.cursor.listing is None
 

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from rbfoundry import api
+from rbfoundry.catalog import changes
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import LiveJob, ProveJob, encode
 from rbfoundry.catalog.requests import batches
@@ -162,3 +163,17 @@ def test_a_single_requests_size_is_reviewed_before_those_of_batches():
     assert len(searches.active) > 20 and list(searches.urgent()) == [
         searches.of(searches.requests["single"]).id
     ]
+
+
+def test_no_worker_loses_its_lease_while_a_new_coordinator_lists_the_open_work(monkeypatch):
+    world = World(1)
+    for number in range(30):
+        world.submit(f"r{number}")
+    world.fail_over()
+    monkeypatch.setattr(changes, "PAGE_BYTES", 1)
+    while not world.scheduler.informed:
+        world.now += 0.5
+        at_once(world.scheduler.update(page := world.ask(c.GetChanges(world.cursor)), world.now))
+        world.cursor = page.cursor
+    world.plan()
+    assert world.now > timing.LEASE and not world.scheduler.news(world.now).expired
