@@ -5,6 +5,7 @@ This is all that a proof on a network depends on. A set of nodes is a bit mask o
 
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import lru_cache
 from itertools import accumulate, product
 from math import prod
@@ -20,6 +21,7 @@ from rbfoundry.core.terms import (
     FORMS,
     FaultModel,
     Kind,
+    NodeTerm,
     Term,
     parse_models,
     term_from_json,
@@ -63,6 +65,11 @@ class Adversary(NamedTuple):
     @property
     def fault(self) -> str:
         return " or ".join(model.fault for model in self.models)
+
+    @property
+    def normalized(self) -> "Adversary":
+        """With each term's units in ascending order. Origins that see the same faults then share caches."""
+        return _normalized(self)
 
     @property
     def placements(self) -> tuple[Placement, ...]:
@@ -233,8 +240,20 @@ def _require_shape(adversary: Adversary) -> None:
         raise InputError(f"these are not the fault models of a network of {n} nodes")
 
 
+@lru_cache(maxsize=256)
+def _normalized(adversary: Adversary) -> Adversary:
+    def ordered(term: Term) -> Term:
+        units = tuple(sorted(term.units))
+        return term._replace(units=units) if isinstance(term, NodeTerm) else replace(term, units=units)
+
+    models = (model._replace(terms=tuple(map(ordered, model.terms))) for model in adversary.models)
+    return adversary._replace(models=tuple(models))
+
+
 @lru_cache(maxsize=32)
 def _listed(adversary: Adversary) -> _Listed:
+    if adversary != adversary.normalized:
+        return _listed(adversary.normalized)
     _require_shape(adversary)
     found: set[Placement] = set()
     for model in adversary.models:

@@ -7,7 +7,7 @@ adds a node to every set at once.
 import math
 import re
 from collections.abc import Iterable, Sequence
-from functools import cache
+from functools import cache, lru_cache
 
 from rbfoundry.core.protocol import ranks
 
@@ -69,6 +69,7 @@ def complements(family: Family, n: int) -> Family:
     return int(f"{family:0{1 << n}b}"[::-1], 2)
 
 
+@lru_cache(maxsize=256)
 def unions(family: Family, others: Family, n: int) -> Family:
     """Every union of a set from each. It is quick if `others` treats many nodes alike."""
 
@@ -83,17 +84,25 @@ def unions(family: Family, others: Family, n: int) -> Family:
 
 
 def cheapest(family: Family, prices: Sequence[float]) -> tuple[float, int]:
-    """The least sum of a set's nodes' prices, and that set. With no set, the sum is infinite."""
+    """The least sum of a set's nodes' prices, and that set. With no set, the sum is infinite.
 
-    @cache
-    def least(rest: Family, nodes: int) -> tuple[float, int]:
-        if not rest or rest & ONLY_EMPTY:
-            return 0 if rest else math.inf, 0
-        without, within = _halves(rest, nodes)
-        price, members = least(within, nodes - 1)
-        return min(least(without, nodes - 1), (price + prices[nodes - 1], members | 1 << nodes - 1))
-
-    return least(family, len(prices))
+    No price may be negative. It decides on each node in turn, and keeps the best way to each family left.
+    """
+    best, ways = (math.inf, 0), {family: (0.0, 0)}
+    for rank in reversed(range(len(prices))):
+        half, price, further = 1 << rank, prices[rank], dict[Family, tuple[float, int]]()
+        lower = (1 << half) - 1
+        for rest, way in ways.items():
+            if rest & ONLY_EMPTY:
+                best = min(best, way)
+                continue
+            if (without := rest & lower) and way < further.get(without, best):
+                further[without] = way
+            within, way = rest >> half, (way[0] + price, way[1] | half)
+            if within | without != without and way < further.get(within, best):
+                further[within] = way
+        ways = further
+    return min([best, *(way for rest, way in ways.items() if rest)])
 
 
 def _halves(family: Family, n: int) -> tuple[Family, Family]:

@@ -27,6 +27,8 @@ _CRASHERS, _UNIFORM = MAX_NETWORK_NODES, 2 * MAX_NETWORK_NODES  # places in a pl
 @lru_cache(maxsize=32)
 def twins(adversary: Adversary) -> tuple[int, ...]:
     """The sets of nodes within which any two can swap places and leave the same placements."""
+    if adversary != adversary.normalized:
+        return twins(adversary.normalized)
     by_cut: dict[Pairs, set[int]] = defaultdict(set)
     for liars, crashers, uniform, cut in adversary.placements:
         by_cut[cut].add(liars | crashers << _CRASHERS | uniform << _UNIFORM)
@@ -100,6 +102,11 @@ def canonical_order(adversary: Adversary, links: Links | None) -> tuple[tuple[in
 
     Two digests are equal just if a renaming keeps the origin, the placements and the links.
     """
+    return _canonical_order(adversary.normalized, links and tuple(map(tuple, links)))
+
+
+@lru_cache(maxsize=256)
+def _canonical_order(adversary: Adversary, links: Links | None) -> tuple[tuple[int, ...], str]:
     group = _Group(adversary, links or [[None] * adversary.n] * adversary.n)
     labels = canonical_labels(group, ANY_PASSES)
     return group.order(labels), _digest(group.certificate(labels))

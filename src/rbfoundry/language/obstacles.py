@@ -28,7 +28,7 @@ from rbfoundry.core.families import (
     with_any,
 )
 from rbfoundry.core.pairs import Pairs, partners
-from rbfoundry.core.protocol import ORIGIN, ranks
+from rbfoundry.core.protocol import ORIGIN, mask, ranks
 
 
 class Cover(NamedTuple):
@@ -189,7 +189,7 @@ class Obstacles:
         if group not in self._unusable:
             # A placement is usable unless it holds each node that is correct in one of these.
             slow = self.honest & holding_all(group, self.n)
-            self._unusable[group] = sum(1 << rank for rank in range(self.n) if slow & ~holding(rank, self.n))
+            self._unusable[group] = mask(rank for rank, sets in enumerate(self._sparing) if slow & sets)
         cut_from = group if self._cutting else 0
         return [self._deceit(rank, self._unusable[group], cut_from) for rank in ranks(group)]
 
@@ -238,7 +238,7 @@ class Obstacles:
 
 
 def obstacles(adversary: Adversary, signed: bool = False) -> Obstacles:
-    return _obstacles(adversary, signed)
+    return _obstacles(adversary.normalized, signed)
 
 
 _obstacles = lru_cache(maxsize=32)(Obstacles)

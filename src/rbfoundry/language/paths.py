@@ -127,4 +127,4 @@ class Paths:
 
 @lru_cache(maxsize=32)
 def paths(adversary: Adversary) -> Paths:
-    return Paths(adversary)
+    return Paths(adversary) if adversary == adversary.normalized else paths(adversary.normalized)

@@ -94,11 +94,11 @@ def floors(problem: Problem) -> Floors:
     lowest = min(link.price for row in network.links for link in row if link and link.price)
 
     def link_price(writers: int, readers: int) -> float:
-        links = (network.links[one][other] for one in ranks(writers) for other in ranks(readers))
-        return min((link.price for link in links if link), default=math.inf)
+        links = [network.links[one][other] for one in ranks(writers) for other in ranks(readers)]
+        return min([link.price for link in links if link], default=math.inf)
 
     def least(allowed: Family, price_of: Callable[[int], float]) -> int:
-        return int(cheapest(allowed, [price_of(1 << rank) for rank in range(network.n)])[0])
+        return _least(allowed, tuple([price_of(1 << rank) for rank in range(network.n)]))
 
     def cover(group: int, less: int = 0) -> int:
         return least(known.enough_writers(group), lambda writer: link_price(writer, group) - less)
@@ -129,6 +129,11 @@ def floors(problem: Problem) -> Floors:
     dearest = max(shares, key=shares.__getitem__)
     slowest = paths(problem.adversary).slowest(network)
     return Floors(max(price, _tree_price(network)), messages, slowest, dearest, shares[dearest])
+
+
+@lru_cache(maxsize=256)
+def _least(allowed: Family, prices: tuple[float, ...]) -> int:
+    return int(cheapest(allowed, prices)[0])
 
 
 def _sites(network: Network) -> list[int]:
