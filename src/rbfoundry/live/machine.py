@@ -142,8 +142,8 @@ class DisturbedMachine(Machine):
         super().disconnect(peer)
 
     def receive(self, peer: bytes, frame: bytes) -> None:
-        """Once statuses flow, frames wait for `read`. Else each member would answer each of them to all."""
-        if self.voting.protocol_alone:
+        """Drills and statuses wait for `read`, or else each member would answer each of them to all."""
+        if self.voting.protocol_alone and frame[:1] != MARK:
             self._take(peer, frame)
         else:
             self.unread[self._index[peer]].append(frame)
