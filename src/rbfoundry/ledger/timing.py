@@ -54,7 +54,7 @@ ROUND_SECONDS = 0.025
 GATHER_SECONDS, PATIENT_GATHER_SECONDS = 0.005, 0.05
 """While one of its groups is with the leader, a follower gathers the next for so long."""
 CATCH_UP_SECONDS = 1.0
-"""How long a follower that is behind in applying holds back each group of a batch's commands."""
+"""How long a follower that is behind in applying holds back each group of commands that yield, or of bulk."""
 HOME_SECONDS = 20.0
 """A client draws its follower anew about this often, so that one which has come back gets its share."""
 MOVES_WAIT_SECONDS, MOVES_RETRY_SECONDS = 20.0, 1.0

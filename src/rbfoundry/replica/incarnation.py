@@ -101,6 +101,8 @@ class Incarnation:
         self._tasks: set[asyncio.Task[None]] = set()
         self._turn_due = self._apply_due = self._is_in_round = False
         self._syncing = self._fetching = self._converting = False
+        self.is_applying = False
+        """Whether its last turn at applying left saved entries over."""
         self._refill = Refill(self.machine, volume, self._connect, self._install)
         self._scrub_at = time.monotonic() + SCRUB_SECONDS
         self._settle_due = True
@@ -327,6 +329,7 @@ class Incarnation:
         try:
             applied = self.service.state.applied
             is_more = not self._ended and self.service.advance()
+            self.is_applying = self.service.state.applied.op < machine.commit
             if is_more or (
                 self.service.state.applied != applied and self.service.awaits_admission(Lane.BULK)
             ):

@@ -50,9 +50,9 @@ class Relay:
         urgent = GATHER_SECONDS, MOST_GROUPS_AWAY
         patient = PATIENT_GATHER_SECONDS, MOST_PATIENT_GROUPS_AWAY
         paces = {lane: patient if lane >= Lane.BATCH else urgent for lane in Lane}
-        holds = {Lane.BATCH: self._catch_up}
         self._writes = {
-            lane: Gathering(partial(self._save_all, lane), *paces[lane], holds.get(lane)) for lane in Lane
+            lane: Gathering(partial(self._save_all, lane), *paces[lane], partial(self._catch_up, lane))
+            for lane in Lane
         }
         self._reads = {
             lane: Gathering(partial(self._index_for_all, lane), *paces[lane])
@@ -86,15 +86,18 @@ class Relay:
         answer = await self._call_leader(self.channels, passed, reply, seconds)
         return answer or (await incarnation.locate() if changed.done() else wire.Redirect(None))
 
-    async def _catch_up(self) -> None:
+    async def _catch_up(self, lane: Lane) -> None:
         """Followers have more to do than the leader, and an urgent query waits for all that they are behind.
 
         So a backlog waits here and not in the log. The limit keeps others' commands from starving these.
         """
         until = time.monotonic() + CATCH_UP_SECONDS
-        while (own := self._incarnation()) and time.monotonic() < until:
-            if own.service.state.applied.op >= own.machine.commit:
-                return
+        while (
+            lane >= Lane.BATCH
+            and (own := self._incarnation())
+            and own.is_applying
+            and time.monotonic() < until
+        ):
             await asyncio.sleep(GATHER_SECONDS)
 
     async def _save_all(self, lane: Lane, commands: list[wire.Vetted]) -> Sequence[Outcome | None]:

@@ -157,12 +157,11 @@ def test_a_follower_that_is_behind_holds_back_a_batchs_commands_and_no_others(mo
         held = [relay.save(command, Lane.BATCH) for _ in range(9)]
         await relay.save(command, Lane.SINGLE)
         assert sent == [(Lane.SINGLE, 1)]
-        follower.service.state.applied = Position(0, 2)
+        follower.is_applying = False
         await asyncio.gather(*held)
         assert sent[1:] == [(Lane.BATCH, 9)]
 
-    sent, follower = [], Mock()
-    follower.machine.commit, follower.service.state.applied = 2, Position(0, 1)
+    sent, follower = [], Mock(is_applying=True)
     monkeypatch.setattr(Relay, "_save_all", save_all)
     monkeypatch.setattr("rbfoundry.replica.relay.CATCH_UP_SECONDS", 3600)
     asyncio.run(main())
