@@ -9,6 +9,7 @@ process begins it, and the replica's own process never takes the queue over.
 import asyncio
 import hashlib
 import logging
+import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from functools import cache, partial
@@ -27,6 +28,8 @@ from rbfoundry.system.processes import usable_cores
 MAX_PROCESSES = 6
 MOST_AT_ONCE, MOST_BYTES_AT_ONCE = 4, 1 << 20
 """Of the commands that a process gets together."""
+GROWTH_SECONDS = 1.0
+"""A backlog gets one more process this often. The wait for the first to start would otherwise start all."""
 
 _log = logging.getLogger(__name__)
 
@@ -60,6 +63,7 @@ class Vetters:
         self._vetting, self._leader, self._code = vetting, leader, code_digest()
         self._size = max(1, min(usable_cores() - 1, MAX_PROCESSES))  # A core is left for the replica.
         self._pool: Pool | None = None
+        self._for_patient, self._grows_at = 0, 0.0
         self._is_outdated = False
         self._urgent, self._patient = deque[_Waiting](), deque[_Waiting]()
         self._running: set[asyncio.Task[None]] = set()
@@ -98,15 +102,22 @@ class Vetters:
             raise Refused(repr(error)) from error
 
     def _dispatch(self) -> None:
-        for queue, most in (self._urgent, self._size + 1), (self._patient, self._size):
+        is_short = self._for_patient < self._size and len(self._patient) > MOST_AT_ONCE * self._for_patient
+        if is_short and time.monotonic() > self._grows_at:
+            self._for_patient, self._grows_at = self._for_patient + 1, time.monotonic() + GROWTH_SECONDS
+        for queue, most in (self._urgent, self._size + 1), (self._patient, self._for_patient):
             while len(self._running) < most and (taken := self._take(queue)):
                 self._start(self._running, self._here(taken))
-        is_backlog = len(self._patient) > MOST_AT_ONCE * self._size
+        is_backlog = self._for_patient == self._size and len(self._patient) > MOST_AT_ONCE * self._size
         if is_backlog and not self._sharing and (leader := self._leader()):
             self._start(self._sharing, self._share(leader))
 
     def _take(self, queue: deque[_Waiting]) -> list[_Waiting]:
-        count, room, taken = min(1 + len(queue) // (2 * self._size), MOST_AT_ONCE), MOST_BYTES_AT_ONCE, []
+        count, room, taken = (
+            min(1 + len(queue) // (2 + 2 * len(self._running)), MOST_AT_ONCE),
+            MOST_BYTES_AT_ONCE,
+            [],
+        )
         while queue and count and room > 0:
             if (waiting := queue.popleft()).outcome.done():
                 continue
