@@ -1,6 +1,6 @@
 # A coordinator reads batches' answers one page at a time
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of release 0.8.0 at full size.
 
@@ -8,6 +8,6 @@ Rank 3. Found by the testing of release 0.8.0 at full size.
 
 **Cause.** `net.scans.Scans` runs one scan at a time, and each takes two round trips.
 
-**A fix, not built.** Let the scans that wait share one read index, and run several at once.
+**Fix.** Sixteen engineers' scans run at once, in each of two lanes. Each is one call to a follower, which asks the leader for one read index for all that wait.
 
-**Test.** `test_engineers_who_read_at_once_share_round_trips` in [test_open_under_load.py](../../tests/coordinator/faults/test_open_under_load.py) is expected to fail.
+**Test.** `test_engineers_who_read_at_once_share_round_trips` in [test_scans.py](../../tests/ledger/commands/test_scans.py).

@@ -1,6 +1,6 @@
 # Another engineer's single question waits behind batches
 
-Status: open
+Status: fixed
 
 Rank 3. Found by the testing of release 0.8.0 at full size.
 
@@ -8,6 +8,6 @@ Rank 3. Found by the testing of release 0.8.0 at full size.
 
 **Cause.** The leader answers all reads in one queue, where a coordinator's stand behind the workers'. A coordinator also hears of a single request only after all earlier changes, and its task reads through the same queues as the batches' tasks.
 
-**A fix, not built.** Answer coordinators' reads first and batches' last, and hand a single request to the scheduler in the reply that saves it.
+**Fix.** Every queue of a replica has [lanes](../ledger/followers-serve-workers.md), and so has the log of changes. A batch's commands wait outside the log, and at a follower that is behind. Beside 4,000 requests on 500 stand-ins, a single request's read takes 0.16 s and its write 0.09 s, on a machine with a load of 28.
 
-**Test.** `test_the_leader_answers_a_coordinator_before_a_backlog_of_workers` in [test_open_under_load.py](../../tests/coordinator/faults/test_open_under_load.py) is expected to fail. It shows only the leader's queue.
+**Test.** [test_lanes.py](../../tests/ledger/commands/test_lanes.py) has one for each queue.

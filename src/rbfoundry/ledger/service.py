@@ -199,9 +199,11 @@ class Service:
         is_due = not self._next_entries() if applied.op < machine.commit else applied.view == machine.view
         return self.state.converter if is_due else None
 
-    def backlog(self, lane: Lane) -> int:
-        line = self._lines.get(lane)
-        return len(self._commands if line is None else line.waiting) + len(self._reads[lane])
+    def commands_waiting(self, lane: Lane) -> int:
+        return len(self._lines[lane].waiting if lane in self._lines else self._commands)
+
+    def reads_waiting(self, lane: Lane) -> int:
+        return len(self._reads[lane])
 
     def _is_of_other_era(self, read: Read) -> bool:
         return read.index is not None and read.index.identity != self.machine.disk.meta.identity

@@ -58,7 +58,7 @@ SCRUB_SECONDS = 24 * 3600
 MOST_FILES_A_LEADER_COPIES = 1000
 """For a scrub. Copying and opening so many stops it for 25 ms."""
 MAX_BACKLOG = 20_000
-"""Of the commands and queries in one lane."""
+"""Of the commands in one lane, and as many again of its queries."""
 LAG_BYTES = {Lag.SOME: 1 << 20, Lag.MUCH: 8 << 20, Lag.HOPELESS: 256 << 20}
 """Where each begins. The last also takes a quarter of the state's size, and disk space for a second copy."""
 MAX_DEFERRED = 16
@@ -131,7 +131,7 @@ class Incarnation:
             self.machine.suspect(index)
 
     def has_room(self, needed: Room, lane: Lane) -> bool:
-        return self.machine.quorum_room >= needed and self.service.backlog(lane) < MAX_BACKLOG
+        return self.machine.quorum_room >= needed and self.service.commands_waiting(lane) < MAX_BACKLOG
 
     def save(
         self, command: Command, lane: Lane, is_wanted: Callable[[], bool]

@@ -51,7 +51,7 @@ async def _answer(
     incarnation: Incarnation, query: wire.Query, role: Role, index: ReadIndex | None
 ) -> wire.Answer:
     service, outcome = incarnation.service, asyncio.Future[Outcome | None]()
-    if service.backlog(query.lane) >= MAX_BACKLOG:
+    if service.reads_waiting(query.lane) >= MAX_BACKLOG:
         await asyncio.sleep(HOLD_SECONDS)
         return wire.Redirect(incarnation.leader)
     may_wait = query.wait > 0 and index is None
