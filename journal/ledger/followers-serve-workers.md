@@ -55,6 +55,7 @@ For verdicts from 200 workers, `benchmarks.ledger.crowd` gave the leader 59 to 7
 | More of each turn for a batch's reads | Worse, as the table shows. Followers fell behind, and every single read waited for that |
 | Leaving a follower as soon as it is behind | Replaced. When all four were, each new call first waited for a survey of all five |
 | Starting all vetting processes at the first backlog | Worse. The wait for the first made a backlog, and 24 processes then started on one machine. Vetting cost 1,892 µs a verdict in that run, against 244 with one more process a second, though the load differed too |
+| [Keeping 64 MiB of recent rows in a dictionary](../../benchmarks/alternatives/recent_rows.patch) | Dropped. Reading rows went from 9.4% of a follower's loop to 6.9%, the upkeep included |
 | Closing workers' idle connections to the leader | Not built. They wait for news of moves, which costs 25 calls a second and 45 kB each |
 | Applying at the leader only, and sending followers the rows | Not built. On 504 workers a follower's loop took 50 s, 22 of them applying, and the leader's 42. The leader would have to encode and send the rows four times, so the busiest loop would gain a seventh at best. Replicas would also no longer reach their states independently |
 

@@ -11,7 +11,6 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from rbfoundry.catalog.application import Catalog
 from rbfoundry.catalog.commands import Revoke
 from rbfoundry.catalog.records import encode
 from rbfoundry.ledger import election
@@ -25,6 +24,7 @@ from rbfoundry.net.credentials import Role
 from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import Channel
 from rbfoundry.replica.incarnation import Incarnation
+from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.rig import ALL, Rig, obey_cuts, read
 from tests.ledger.replicas import (
     PATIENCE,
@@ -349,7 +349,7 @@ def test_a_copy_from_before_the_first_start_is_refused(tmp_path, made_by):
     if made_by == "0.4.0":
         with tarfile.open(DATA / "ledger-format-4.tar.xz") as archive:
             archive.extractall(tmp_path, filter="data")
-    with Rig(tmp_path / "replicas", Catalog()) as rig:
+    with Rig(tmp_path / "replicas", UpgradingCatalog()) as rig:
         run(rig)
 
 

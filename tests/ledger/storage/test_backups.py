@@ -15,7 +15,7 @@ from rbfoundry.cli.main import cli
 from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import restore as restoring
-from rbfoundry.replica import admin, incarnation
+from rbfoundry.replica import admin, incarnation, statuses
 from rbfoundry.system.durable import new_folder
 from testbed.ledger.rig import ALL
 from tests.ledger.disks import ENTRIES, filled_folder, tickets_in
@@ -116,7 +116,7 @@ def test_the_draft_of_a_killed_backup_goes_with_the_next_and_a_live_one_stays(tm
 
 
 def claim_format_4() -> None:
-    incarnation.FORMAT_VERSION = 4
+    incarnation.FORMAT_VERSION = statuses.FORMAT_VERSION = 4
 
 
 @trial
