@@ -7,6 +7,7 @@ A copy replaces nothing until every row of it has been read, so one disk's damag
 
 import asyncio
 import contextlib
+import errno
 import logging
 import shutil
 import time
@@ -103,7 +104,9 @@ class Refill:
                 while key is not None:
                     key = copy.verify(key, _VERIFIED_AT_ONCE)
                     await asyncio.sleep(0)
-        except DiskUnusable:
+        except (DiskUnusable, OSError) as error:
+            if isinstance(error, OSError) and error.errno != errno.EIO:
+                raise
             # The damage may be in a file that it took from its own state, and would take again.
             self._shares_own_files &= not self._draft.shared_bytes
             await off_the_loop(self._draft.discard)
