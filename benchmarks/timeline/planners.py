@@ -25,6 +25,9 @@ from testbed.networks.realistic import drawn_network
 
 FOLDER = click.argument("folder", type=click.Path(path_type=Path))
 
+CLUSTER = click.option("--cluster", "addresses", required=True, help="The coordinators' addresses.")
+CREDENTIALS = click.option("--credentials", required=True, type=click.Path(path_type=Path, exists=True))
+
 
 @click.group(help=__doc__)
 def main() -> None:
@@ -66,8 +69,8 @@ def without_networks(count: int, rng: Random) -> list[api.Question]:
 
 @main.command()
 @FOLDER
-@click.option("--cluster", "addresses", required=True, help="The coordinators' addresses.")
-@click.option("--credentials", required=True, type=click.Path(path_type=Path, exists=True))
+@CLUSTER
+@CREDENTIALS
 @click.option("--engineers", default=50, show_default=True)
 def ask(folder: Path, addresses: str, credentials: Path, engineers: int) -> None:
     questions = msgspec.json.decode((folder / "questions.json").read_bytes(), type=list[api.Question])
@@ -89,6 +92,26 @@ def ask(folder: Path, addresses: str, credentials: Path, engineers: int) -> None
     (folder / "answers.json").write_bytes(msgspec.json.encode(answers))
     outcomes = Counter(one.answer.outcome if one else "refused" for one in answers)
     click.echo(f"Saved in {max(saved):.1f} s, and answered in {batch.ended - began:.1f} s: {dict(outcomes)}")
+
+
+@main.command()
+@FOLDER
+@CLUSTER
+@CREDENTIALS
+def reread(folder: Path, addresses: str, credentials: Path) -> None:
+    """Reads every answer again, as after a power cut, and fails unless all are unchanged."""
+
+    def facts(request: api.Request) -> object:
+        return request.state, request.answer.outcome, request.plans
+
+    answers = msgspec.json.decode((folder / "answers.json").read_bytes(), type=list[api.Request])
+    (client,) = Cluster(addresses.split(","), credentials).clients(1, "planner")
+    with ThreadPoolExecutor(16) as pool:
+        again = pool.map(client.request, (one.id for one in answers))
+        changed = [old.id for old, new in zip(answers, again, strict=True) if facts(old) != facts(new)]
+    if changed:
+        raise click.ClickException(f"{len(changed)} answers have changed, the first being {changed[0]}")
+    click.echo(f"All {len(answers)} answers are unchanged.")
 
 
 @main.command()

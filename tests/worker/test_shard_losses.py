@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import shutil
 from contextlib import closing
@@ -9,6 +10,7 @@ from functools import partial
 from itertools import cycle
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
@@ -108,6 +110,17 @@ def test_a_worker_that_has_moved_to_another_check_drops_the_checkpoints_of_both(
         world.do(c.CancelCheck(name, ADA))
         run_and_obey()
         assert os.listdir(tmp_path) == left
+
+
+@pytest.mark.parametrize(
+    "job", ["", "prove/", "prove/byzantine:1/0", "prove/byzantine:1/00/", "prove/\0/x/y"]
+)
+def test_checkpoints_whose_job_is_damaged_are_erased(job):
+    world = Lending(1)
+    world.scheduler.hosting.inherits_until, poll = math.inf, world.poll
+    world.poll = lambda *arguments: replace(poll(*arguments), checkpoints={"subject": job})
+    world.run(2)
+    assert world.orders["w0"].erase == ("subject",)
 
 
 async def test_a_worker_that_can_save_no_checkpoint_says_so(tmp_path, monkeypatch, caplog):

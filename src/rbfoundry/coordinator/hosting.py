@@ -79,5 +79,9 @@ class Hosting:
             return None
         if is_on_network(problem_id := problem_of_proof(job_id)):
             return self._searches.groups.searches.get(problem_id)
-        self._searches.stir(search := self._searches.atlas.search(Problem.named(problem_id)))
+        try:
+            problem = Problem.named(problem_id)
+        except ValueError:  # The id may come from a damaged file beside a checkpoint.
+            return None
+        self._searches.stir(search := self._searches.atlas.search(problem))
         return search
