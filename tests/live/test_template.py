@@ -4,12 +4,15 @@ import asyncio
 import os
 import socket
 import time
+from collections import Counter
 from contextlib import nullcontext, suppress
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import psutil
 import pytest
 
+from rbfoundry.catalog.records import LiveJob, RunText
 from rbfoundry.core.model import Model
 from rbfoundry.core.problem import Problem
 from rbfoundry.launch.roles import live_template
@@ -18,6 +21,8 @@ from rbfoundry.live.report import KEPT_RUNS
 from rbfoundry.live.runner import Job, run_alone
 from rbfoundry.system import template
 from rbfoundry.system.processes import fork
+from rbfoundry.worker import jobs
+from rbfoundry.worker.offload import Offload, Unable
 from testbed.known import source
 
 
@@ -152,6 +157,20 @@ async def test_a_paused_template_holds_a_worker_up_only_so_long(tmp_path, proces
     monkeypatch.setattr(template, "_RUNNER_SECONDS", 0.1)
     process.suspend()
     assert await ask(tmp_path / "run") is None
+
+
+async def test_a_worker_gives_up_a_run_whose_node_stays_paused(tmp_path, process, monkeypatch):
+    """It ends the run's processes, and gives the next try longer."""
+    monkeypatch.setattr(jobs, "STILL_SECONDS", 0.1)
+    assert await ask(tmp_path / "first") == "confirmed"
+    paused, *_ = nodes = nodes_of(process)
+    paused.suspend()
+    job = LiveJob("live/key", "key", Problem.of_size(5, ["byzantine:1"]), (RunText("text", "key"),))
+    session = Mock(overruns=Counter(), texts=AsyncMock(return_value={"text": source("bracha")}))
+    with pytest.raises(Unable, match="stood still"):
+        await jobs._run_live(job, 0, session, Offload(), tmp_path)
+    assert session.overruns == {"key": 1}
+    assert (await asyncio.to_thread(psutil.wait_procs, nodes, timeout=30))[1] == []
 
 
 async def test_another_users_process_is_not_taken_for_the_template(tmp_path, process, monkeypatch):

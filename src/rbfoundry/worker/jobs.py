@@ -62,6 +62,8 @@ AUDIT_BYTES = 1 << 20
 """A finding holds its whole text, so one command has those of at most this much text, or of one verdict."""
 SPARE_NICENESS = 19
 """For what nobody waits for."""
+STILL_SECONDS = 6.0
+"""A live run that has had no CPU time for this long is begun again on new processes, which costs a second."""
 _log = logging.getLogger(__name__)
 
 
@@ -124,10 +126,10 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
     try:
         folder.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text, encoding="utf-8")  # A full disk shows at once.
-        if (answer := await template.ask(request, nice, pace.current().watching)) is None:
-            from rbfoundry.live import runner  # It takes 150 ms to load, and is seldom needed here.
-
-            answer = await offload.in_child("live run", partial(runner.run_alone, request), bytes, nice)
+        patience = STILL_SECONDS * 2 ** session.overruns[job.key]
+        if (answer := await pace.current().unless_still(_report(request, nice, offload), patience)) is None:
+            session.overruns[job.key] += 1
+            raise Unable(f"the run stood still for {patience:g} s: one of its processes may be paused")
     except BaseException:
         shutil.rmtree(folder, ignore_errors=True)
         raise
@@ -145,6 +147,14 @@ async def _run_live(job: LiveJob, nice: int, session: Session, offload: Offload,
     saving = asyncio.ensure_future(session.write(_saving(job, session, result)))
     saving.add_done_callback(lambda _: saving.cancelled() or saving.exception())
     await asyncio.shield(saving)
+
+
+async def _report(request: bytes, nice: int, offload: Offload) -> bytes:
+    if (answer := await template.ask(request, nice, pace.current().watching)) is not None:
+        return answer
+    from rbfoundry.live import runner  # It takes 150 ms to load, and is seldom needed here.
+
+    return await offload.in_child("live run", partial(runner.run_alone, request), bytes, nice)
 
 
 async def _texts_of(job: LiveJob, session: Session) -> dict[str, str]:

@@ -4,10 +4,11 @@ The coordinator goes by these and not by a clock, so a job is neither charged fo
 it stands still. Each job's task has its own `Pace`, which whatever computes for it finds with `current`.
 """
 
+import asyncio
 import contextlib
 import mmap
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -81,6 +82,19 @@ class Pace:
         finally:
             self._delegated -= 1
             self.advance()
+
+    async def unless_still(self, work: Awaitable[bytes], seconds: float) -> bytes | None:
+        """Cancels the work and returns None once it has stood still for so long."""
+        self.advance()
+        task = asyncio.ensure_future(work)
+        try:
+            while not (await asyncio.wait([task], timeout=QUIET_SECONDS))[0]:
+                if self.read()[1] >= seconds:
+                    return None
+            return task.result()
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
 
     def read(self) -> tuple[float, float]:
         """The seconds of computing so far, and for how long it has stood still."""
