@@ -38,8 +38,9 @@ MOST_REFRESHED = 256
 """Engineers at a time."""
 SWAPS_A_SECOND = 300.0
 """The most workers that leave one search for another. Each costs the coordinator a millisecond."""
-BATCH_SWAPS = 4
-"""A move to a batch counts as so many."""
+BATCH_SWAPS, KEPT_SWAPS = 4, 100
+"""A move to a batch counts as so many, and so many are kept for others. A request on a network that did not
+get all its workers at once would have several origins searched in one task, one after another."""
 TURN_SECONDS = 10.0
 """An engineer who has had no worker for this long has the full weight for one, for as long again."""
 
@@ -176,20 +177,29 @@ class Shares:
         elif self._swaps < 1:
             return False
         elif self._to_give and self._to_take and self._to_give.lowest < -self._to_take.lowest:
-            self._swap(self._to_take.first, self._to_give.first)
-        elif self._to_sort:
-            own = self._engineers[name := self._to_sort.first]
-            self._to_sort.discard(name)
-            if own.to_give and own.to_take and own.to_give.lowest[0] < -own.to_take.lowest[0]:
-                self._swap(name, name)
+            return self._swap(self._to_take.first, self._to_give.first) or self._sort()
         else:
-            return False
+            return self._sort()
         return True
 
-    def _swap(self, loser: str, gainer: str) -> None:
-        self._swaps -= BATCH_SWAPS if self.claims[self._engineers[gainer].to_give.first].yields else 1
+    def _sort(self) -> bool:
+        """Move a worker between one engineer's own claims, if that is due."""
+        if not self._to_sort:
+            return False
+        own = self._engineers[name := self._to_sort.first]
+        self._to_sort.discard(name)
+        if own.to_give and own.to_take and own.to_give.lowest[0] < -own.to_take.lowest[0]:
+            self._swap(name, name)
+        return True
+
+    def _swap(self, loser: str, gainer: str) -> bool:
+        is_batch = self.claims[self._engineers[gainer].to_give.first].yields
+        if is_batch and self._swaps < KEPT_SWAPS:
+            return False
+        self._swaps -= BATCH_SWAPS if is_batch else 1
         self._take(loser)
         self._give(gainer)
+        return True
 
     def _give(self, name: str) -> None:
         self._move(engineer := self._engineers[name], engineer.to_give.first, 1)

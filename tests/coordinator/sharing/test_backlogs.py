@@ -1,5 +1,7 @@
 """A backlog within the limits deposes no coordinator, and makes no step of its loop long."""
 
+from collections import deque
+
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -13,6 +15,7 @@ from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.leading.succession import Succession
 from rbfoundry.coordinator.phases import Waiter
 from rbfoundry.coordinator.placing import MOST_TASKS
+from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.sizes import search
 from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.worker.pricing import Pricing
@@ -177,3 +180,15 @@ def test_no_worker_loses_its_lease_while_a_new_coordinator_lists_the_open_work(m
         world.cursor = page.cursor
     world.plan()
     assert world.now > timing.LEASE and not world.scheduler.news(world.now).expired
+
+
+def test_batches_that_trade_workers_leave_enough_moves_for_a_single_request():
+    def claim(name, used, most, yields=True):
+        shares.put(name, Claim(name, frozenset([name]), used, most=most, yields=yields))
+        deque(shares.balance(500, 0.0), 0)
+
+    shares = Shares()
+    for number in range(10):
+        claim(f"batches-{number}", 200.0, 500)
+    claim("single", 0.0, 8, yields=False)
+    assert shares.given["single"] == 8
