@@ -48,3 +48,14 @@ def test_a_reader_that_polls_adds_nothing_to_the_folder(finishes):
         if finishes:
             bench.readers.handled(events[-1].position, "poller")
     assert bench.readers.positions.writes == 1
+
+
+def test_a_names_positions_rise_after_it_has_left_an_event_unfinished():
+    bench, latest = Bench(first_start=True), []
+    bench.restart()
+    for slot, finishes in enumerate([False, True, True, False, False, True, True]):
+        bench.deliver(slot)
+        latest.append(bench.read(bench.readers.open(None, name="x"))[-1].position)
+        if finishes:
+            bench.readers.handled(latest[-1], "x")
+    assert latest == sorted(set(latest))

@@ -48,6 +48,11 @@ class Positions:
     def is_empty(self) -> bool:
         return self._top < 0
 
+    @property
+    def newest(self) -> Span | None:
+        """The one with the highest positions, if this start has added any."""
+        return self.find(self._top)
+
     def close_spans(self, events: int) -> None:
         """End the last start's spans at the log's end, since a lost folder may have filled them further."""
         for key, _ in self._store.scan(_SPAN, self._began.to_bytes(8)):

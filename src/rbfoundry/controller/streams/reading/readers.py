@@ -6,7 +6,6 @@ name since, and every batch that may have been signed before this start.
 """
 
 import math
-from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -22,7 +21,6 @@ from rbfoundry.controller.streams.reading.positions import RESERVE, Doubt, Posit
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
-_MOST_SHARED = 64
 _MOST_AMID_BATCHES = 32  # readers that keep the rest of a batch in memory
 
 
@@ -44,7 +42,6 @@ class Readers:
         self._unsaved: dict[str, int] = {}  # the last event that each name has handled
         self._open: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()
         self._amid_batches: WeakKeyDictionary[Reader, None] = WeakKeyDictionary()  # the latest is last
-        self._series: deque[Span] = deque(maxlen=_MOST_SHARED)  # the first spans of the latest
         self._covered = 0  # every open reader has positions for more than so many events
         self.restored = read_note(store, "restored", Doubt, Doubt())  # what even a position leaves in doubt
         self.positions.close_spans(log.last)
@@ -75,13 +72,17 @@ class Readers:
         return reader
 
     def _series_for(self, done: int, doubt: Doubt) -> Span:
-        """A span is never deleted, so one is shared by all who would get the same events from it."""
-        for span in filter(None, (self.positions.find(0), *self._series)):
-            is_alike = max(span.doubt.through, done) == max(doubt.through, done)
-            if is_alike and span.doubt.start == doubt.start and span.before <= done:
-                return span
-        self._series.append(span := self.positions.add(done, self.log.last + RESERVE, doubt))
-        return span
+        """A span is never deleted, so the newest is shared by all who would get the same events from it.
+
+        An older one would give lower positions than the reader may have had.
+        """
+        if (first := self.positions.find(0)) and first.doubt == doubt:
+            return first
+        span = self.positions.newest
+        is_alike = span and max(span.doubt.through, done) == max(doubt.through, done)
+        if span and is_alike and span.doubt.start == doubt.start and span.before <= done:
+            return span
+        return self.positions.add(done, self.log.last + RESERVE, doubt)
 
     def handled(self, position: int, name: str = DEFAULT_READER) -> None:
         """The reader is done with the events up to here. It may go back. An unknown position is ignored."""
