@@ -36,7 +36,7 @@ def twins(adversary: Adversary) -> tuple[int, ...]:
     def can_swap(low: int, high: int) -> bool:
         gap, at_low = high - low, (1 | 1 << _CRASHERS) << low
         for cut, numbers in by_cut.items():
-            images = by_cut.get(swapped(cut, low, high), ())
+            images = by_cut.get(swapped(cut, low, high), set())
             for number in numbers:
                 differing = (number ^ number >> gap) & at_low
                 if (differing or cut) and number ^ differing ^ differing << gap not in images:
