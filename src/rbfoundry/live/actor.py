@@ -13,7 +13,7 @@ from functools import partial
 from operator import add, lt
 from pathlib import Path
 from random import Random
-from typing import Literal, cast
+from typing import Any, Literal, cast
 
 import msgspec
 
@@ -85,6 +85,12 @@ class Actor(Controller):
 
     def open_store(self, folder: Path) -> Store:
         return super().open_store(folder) if self._setup.keeps_disk else MemoryStore()
+
+    def _run(self, action: Callable[..., object], *arguments: Any) -> None:
+        """A frame that waits to be read gives the machine nothing to do, and so no turn."""
+        if self._running and action == self.machine.receive and self.machine.puts_off(*arguments):
+            return self._stir()
+        super()._run(action, *arguments)
 
     def set_timer(self) -> None:
         if self.machine.deadline <= self._now:

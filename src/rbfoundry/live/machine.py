@@ -141,19 +141,18 @@ class DisturbedMachine(Machine):
         self.unread[self._index[peer]].clear()
         super().disconnect(peer)
 
-    def receive(self, peer: bytes, frame: bytes) -> None:
+    def puts_off(self, peer: bytes, frame: bytes) -> bool:
         """Drills and statuses wait for `read`, or else each member would answer each of them to all."""
-        if self.voting.protocol_alone and frame[:1] != MARK:
-            self._take(peer, frame)
-        else:
+        if waits := not self.voting.protocol_alone or frame[:1] == MARK:
             self.unread[self._index[peer]].append(frame)
+        return waits
 
     def read(self) -> None:
         for key, frames in zip(self._keys, self.unread, strict=True):
             while frames:
-                self._take(key, frames.pop(0))
+                self.receive(key, frames.pop(0))
 
-    def _take(self, peer: bytes, frame: bytes) -> None:
+    def receive(self, peer: bytes, frame: bytes) -> None:
         self.received[self._index[peer]] += 1
         if frame[:1] == MARK:
             for message in messages_in(frame):
