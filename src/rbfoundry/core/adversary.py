@@ -250,10 +250,12 @@ def _normalized(adversary: Adversary) -> Adversary:
     return adversary._replace(models=tuple(models))
 
 
-@lru_cache(maxsize=32)
 def _listed(adversary: Adversary) -> _Listed:
-    if adversary != adversary.normalized:
-        return _listed(adversary.normalized)
+    return _listing(_normalized(adversary))
+
+
+@lru_cache(maxsize=32)
+def _listing(adversary: Adversary) -> _Listed:
     _require_shape(adversary)
     found: set[Placement] = set()
     for model in adversary.models:

@@ -69,6 +69,8 @@ class Network:
 
     def ranked(self, names: Sequence[str]) -> "Network":
         """The same network, numbered in this order. Raises InputError unless it names each node once."""
+        if tuple(names) == self.nodes:
+            return self
         if unknown := [name for name in names if name not in self.nodes]:
             raise InputError(f"the ranks name {_shown(unknown)}, which the network does not have")
         if repeated := [name for name in self.nodes if names.count(name) > 1]:

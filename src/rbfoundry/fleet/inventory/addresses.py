@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from hashlib import sha256
 from ipaddress import ip_address, ip_interface
 
@@ -26,6 +27,7 @@ _NO_HOST = re.compile(
 )
 
 
+@lru_cache(maxsize=256)
 def file_name(name: str) -> str:
     """Depends on `name` alone, so that it stays the same however the rest of the inventory changes."""
     plain = unicodedata.normalize("NFKD", fold(name)).encode("ascii", "ignore").decode()
