@@ -110,13 +110,13 @@ class Searches:
     def update_batches(self, changes: Changes) -> Steps[None]:
         """The rest of what `update` began. Reviews may come between these steps, which can be many."""
         yield from self._update_requests(changes, is_bulk=True)
+        # These leave last, so that a request which takes the place of one inherits its search's finds.
+        for request_id in filter(self.requests.__contains__, changes.closed):
+            self._leave(request_id)
+            yield
         self._is_listing, self._settled = changes.cursor.listing is not None, changes.cursor.version
 
     def _update_requests(self, changes: Changes, is_bulk: bool) -> Steps[None]:
-        for request_id in changes.closed:
-            if request_id in self.requests and self.requests[request_id].record.bulk == is_bulk:
-                self._leave(request_id)
-                yield
         for record in (record for record in changes.requests.values() if record.bulk == is_bulk):
             if record.id in self.requests and record != self.requests[record.id].record:
                 self._leave(record.id)
