@@ -15,7 +15,7 @@ A member hands a command over once a quorum has saved its receipt, which is one 
 | Who can raise a receipt? | A signature that peers check and pass on, or a tag that only the member checks | The tag. Passing receipts on would put up to 66 kB into each connection of 16 members |
 | How many must answer a start? | A strong set, which is all seven under `crash:3` | That, or under crash faults four peers whose present processes have saved a whole receipt. Those cannot be images, so a start beside two dead members still knows |
 | What if a peer's disk was replaced, or the lost run was of release 0.9.0? | Take the absence of a receipt for "nothing handed over" | No. A peer is a witness only once it has a whole receipt. A start that cannot find enough witnesses writes one that covers all that a strong set shows |
-| A pair, in which one member is a quorum? | Wait for the partner, or call the command `replayed` without it | Neither, since a survivor must go on. The partner stops being a sure witness if the connection ends while the member may lack something |
+| A pair, in which one member is a quorum? | Wait for the partner, or call the command `replayed` without it | Neither, since a survivor must go on. The partner stays a sure witness only if, when the connection ends, the receipt covers every command that the partner has |
 | Too few witnesses? | Wait, or say `replayed` | `replayed` after three seconds, since the lane's alarms wait behind the command |
 | The origin's own commands? | Exempt them | They wait too. So a member that is cut off and written off carries out nothing alone |
 
@@ -32,6 +32,16 @@ One urgent broadcast in the simulator, with links of 1 ms:
 | Sixteen, `byzantine:2` | 111, 18.8 kB, 4 ms | 111, 19.2 kB, 4 ms | 593, 56.3 kB, 6 ms |
 
 That is a round trip and two syncs. One receipt covers all the batches that wait, and a link has one under way at most. A member without a quorum hands no command over. Each connection has three more messages.
+
+## Wrong guesses
+
+An independent test on real processes found three ways to a second `delivery` in the first version. Each has a case in `testbed/streams/cases/receipts.py`.
+
+- A pair's witness trusted the member's count, which could leave before its second deposit.
+- Receipts were kept by name, so a replaced device that was switched on again overwrote its successor's. They are now kept by key.
+- A member that went back to release 0.9.0 left a whole receipt behind. Its witnesses now stop calling it whole.
+
+The same test found that an intent of release 0.9.0, handed back after the upgrade, was taken for a lost vote.
 
 ## What is left
 

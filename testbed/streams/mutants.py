@@ -398,7 +398,7 @@ _add("7 a start that no quorum lists is a holder",
 _add("1 a folder that seems new is up",
      "a_folder_that_only_the_origin_and_a_liar_knew_is_not_taken_for_a_new_members",
      _OPENING + "_find_no_past", "not read_note(context.store, CONVERTED, bool, False)", "False")
-_RECEIPTS, _KEEPING = "reading.receipts:Receipts.", "reading.receipts:Keeping."
+_RECEIPTS, _KEEPING = "reading.receipts:Receipts.", "reading.keeping:Keeping."
 _add("a batch names no process", "a_command_is_new_though_an_honest_set_has_it_when_it_first_answers",
      "reading.meetings:Meetings.heard_of", "", "return set()")
 _add("no process is passed on", "a_command_is_new_to_a_start_that_cannot_reach_its_origin",
@@ -408,15 +408,15 @@ _add("3 each origin judges a shared link alone", "a_slow_link_that_many_origins_
 _add("a start waits for no witness", "a_command_is_new_though_its_witnesses_answer_after_it_has_come",
      _RECEIPTS + "_has_waited", "", "return True")
 _add("a command needs no receipt", "a_command_waits_until_a_quorum_has_its_receipt",
-     _RECEIPTS + "is_saved", "context.is_saved_by(", "True or (")
+     _RECEIPTS + "is_saved", "context.is_saved_by(epoch, savers)", "True")
 _add("receipts are not handed back", "a_command_that_a_lost_run_has_had_is_not_new",
      _RECEIPTS + "_take_in", "", "return False")
 _add("any quorum of witnesses will do", "a_command_is_not_new_while_all_that_have_its_receipt_are_unheard",
      _RECEIPTS + "_is_witnessed", "epoch.is_strong(", "epoch.is_quorum(")
 _add("a restarted witness is sure", "witnesses_on_images_do_not_make_a_command_new",
-     _KEEPING + "hand_back", "link.peer.name in self._sure", "True")
+     _KEEPING + "_load", "each in self._sure", "True")
 _add("no witness is sure", "a_command_that_was_sent_during_a_restart_is_new_beside_faults",
-     _KEEPING + "hand_back", "link.peer.name in self._sure", "False")
+     _KEEPING + "_load", "each in self._sure", "False")
 _add("a peer without a receipt is a witness", "a_command_that_an_earlier_release_has_handed_over_is_not_new",
      _RECEIPTS + "_is_witnessed", "kept.is_whole", "True")
 _add("a first receipt leaves out the past", "a_command_that_an_earlier_release_has_handed_over_is_not_new",
@@ -458,4 +458,11 @@ _add("a receipt keeps a removed name", "an_old_receipt_that_names_a_removed_orig
 _add("6 uniform counts those that have drained",
      "a_straggler_delivers_nothing_uniform_that_only_it_would_owe",
      _VOUCHING + "_deliver", "peer not in moved", "True")
+_add("a pair's count is a receipt", "half_of_a_pair_whose_count_has_outrun_its_receipt_repeats_no_command",
+     _KEEPING + "on_disconnect", "commands.items()", "()")
+_add("a name has one receipt", "a_replaced_device_does_not_overwrite_its_successors_receipt",
+     _KEEPING + "_load", "each.key", "each.name.encode()",
+     _KEEPING + "_save", "peer.key", "peer.name.encode()")
+_add("a receipt outlives a downgrade", "a_receipt_says_nothing_of_a_release_that_was_put_back",
+     _KEEPING + "on_first_standing", "elif kept.is_whole", "elif False")
 # fmt: on

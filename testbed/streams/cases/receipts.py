@@ -201,3 +201,44 @@ def an_old_receipt_that_names_a_removed_origin_is_no_sign_of_a_restore():
     world.run(1)
     world.rest()
     assert kinds(keeper, command) == [DELIVERY]
+
+
+def half_of_a_pair_whose_count_has_outrun_its_receipt_repeats_no_command():
+    world = World.running("pair")
+    reader = world.add_reader("b", "bridge")
+    world.drop(lambda _sender, _receiver, message: type(message) is wire.Deposited)
+    commands = [send_command(world, wait=0.1) for _ in range(2)]
+    world.run(A_WHILE)
+    world.crash("b")
+    world.drop(None)
+    world.restore("b")
+    world.rest()
+    assert all(kinds(reader, command) == [DELIVERY, REPLAYED] for command in commands)
+
+
+def a_replaced_device_does_not_overwrite_its_successors_receipt():
+    world = World.running("crash-4")
+    send_command(world)
+    world.crash("b")
+    world.change(["a", "b2", "c", "d"])
+    world.run(A_WHILE)
+    reader = world.add_reader("b2", "bridge")
+    command = send_command(world)
+    world.rest()
+    world.restore("b2")
+    world.rest()
+    assert kinds(reader, command) == [DELIVERY, REPLAYED]
+
+
+def a_receipt_says_nothing_of_a_release_that_was_put_back():
+    world = World.running("crash-4")
+    world.restart("b")
+    machine = world["b"].machine
+    machine.receipts.advance, machine.receipts.is_saved = lambda *_: None, lambda *_: True
+    machine.statuses.restate = lambda *_: None
+    machine.statuses._standing = wire.Standing(1, 1, ((1, world.files.bundle.digest),), started=True)
+    world.run(1)
+    _, had = _lose_a_run(world, "abcd")
+    world.restore("b")
+    world.rest()
+    assert had() == [DELIVERY, REPLAYED]

@@ -89,3 +89,14 @@ def a_liar_fills_one_instance_with_intents():
         world["h"].say("a", wire.Intent(world["h"].forge(batch.header.stream).header, ECHO, b""))
     world.run(1)
     assert 0 < len(world["a"].machine.voting._candidates) < 30
+
+
+def an_intent_of_an_earlier_release_binds_nobody():
+    """Release 0.9.0 saved one for each batch, under the first type that the protocol lacks."""
+    world, batch, _ = _beside_a_liar()
+    world["h"].vote("a", batch, READY)
+    world.run(1)
+    tag = world["a"].machine.ballots._tag(batch.digest, READY + 1)
+    world["h"].say("a", wire.Recalled(world.tap.streams[batch.header.stream], batch.header, READY + 1, tag))
+    world.run(1)
+    assert world["a"].health().states["a"] == "up"

@@ -66,6 +66,10 @@ def test_a_member_that_skips_an_emptied_origins_first_batch_takes_the_next_for_n
     assert simulate(71001119, commands=0.4)["missed"]
 
 
+def test_a_removed_member_counts_a_peer_that_does_not_take_its_word_for_a_stream():
+    assert simulate(77000405, commands=0.3)["changes"]
+
+
 def test_a_first_status_is_not_complete_without_its_votes():
     assert simulate(500635, group="uniform-3")["empty starts"]
 

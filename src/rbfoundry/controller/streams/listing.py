@@ -89,11 +89,13 @@ class Listing:
 
     def is_superseded(self, peer: Peer) -> bool:
         """Under crash faults, whether its key has a stream from a blank folder, which it does not list."""
-        context = self._context
+        context, now = self._context, self._context.entered
+        if now.has_liars or context.me not in now.bits:
+            return False  # A running peer would not list the stream on this member's word.
         return any(
             stream.signed.blanks and stream.origin.key == peer.key and peer not in stream.listers
             for stream in (row.stream for row in context.lanes[peer.name][0].rows.values())
-            if stream.epoch >= context.folder.closed and not context.epochs[stream.epoch].has_liars
+            if context.folder.closed <= stream.epoch <= now.number
         )
 
     def _own_price(self) -> float:

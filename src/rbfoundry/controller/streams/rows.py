@@ -23,7 +23,7 @@ OWED = b"Q"  # nothing: what the member `Owed` when it entered its epoch
 CLAIMS = b"H"  # number, name: the counts that this survivor of that forced closing had to hand on
 DUES = b"J"  # lane, name: the places in forcibly closed epochs that delivered batches have followed
 RECEIPT = b"T"  # nothing: its own `Receipt`
-KEPT = b"K"  # name: what it has `Kept` for that peer
+KEPT = b"K"  # key: what it has `Kept` for that peer
 
 Life = tuple[int, int]  # the epoch and the rank of a stream, which date the votes that its origin casts
 

@@ -23,10 +23,11 @@ from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import FRAME_BYTES, MOST_QUEUED_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.reading.archive import Archive
+from rbfoundry.controller.streams.reading.keeping import Keeping
 from rbfoundry.controller.streams.reading.log import Log
 from rbfoundry.controller.streams.reading.meetings import Meetings
 from rbfoundry.controller.streams.reading.readers import Readers
-from rbfoundry.controller.streams.reading.receipts import Keeping, Receipts
+from rbfoundry.controller.streams.reading.receipts import Receipts
 from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.signing import Signing
 from rbfoundry.controller.streams.starting.opening import Opening, is_a_copy, open_folder
@@ -149,7 +150,7 @@ class Rules:
         link.peer.link = None
         del context.links[link]
         context.busy_links.pop(link, None)
-        self.keeping.on_disconnect(link.peer)
+        self.keeping.on_disconnect(link.peer, self.receipts.places)
         self.receipts.on_disconnect(link)
         self.pulling.on_disconnect(link)
         self.serving.on_disconnect(link)
@@ -173,8 +174,7 @@ class Rules:
                 is_first, peer.standing, context.must_review = peer.standing is None, message, True
                 if is_first:
                     self.voting.on_first_standing(link)
-                    if message.saves_for_peers:
-                        self.keeping.hand_back(link)
+                    self.keeping.on_first_standing(link)
                 link.wake()
             case wire.HasDrained(key, number, signature):
                 self.changing.take_drained(Drained(key, number, signature))

@@ -23,7 +23,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import NOWHERE, Deposit, Deposited, Kept, Place, Receipt, pack
+from rbfoundry.controller.streams.wire import NOWHERE, Deposit, Kept, Place, Receipt, pack
 
 Places = dict[Lane, Place]
 
@@ -32,47 +32,12 @@ def _tag(secret: bytes, receipt: Receipt) -> bytes:
     return blake2s(pack(astuple(receipt)[:-1]), key=secret, digest_size=16, person=b"receipt").digest()
 
 
-class Keeping:
-    """A member's part in its peers' receipts."""
-
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._sure: set[str] = set()
-
-    def _load(self, name: str) -> Kept:
-        data = self._context.store.get(rows.KEPT + name.encode())
-        return msgspec.msgpack.decode(data, type=Kept) if data else Kept()
-
-    def hand_back(self, link: Link) -> None:
-        link.say(replace(self._load(link.peer.name), is_sure=link.peer.name in self._sure))
-
-    def on_deposit(self, link: Link, deposit: Deposit) -> None:
-        """The peer has taken in what was handed back, so the new receipt replaces that."""
-        name = link.peer.name
-        before = self._load(name)
-        if (kept := Kept(deposit.receipt, deposit.is_whole or before.is_whole)) != before:
-            self._context.store.put(rows.KEPT + name.encode(), pack(kept))
-        if deposit.is_whole:
-            self._sure.add(name)
-        link.say(Deposited())
-
-    def on_disconnect(self, peer: Peer) -> None:
-        """A peer that is a quorum alone may go on to hand over whatever it has been sent."""
-        context, now = self._context, self._context.entered
-        if now.is_quorum(now.mask([peer])) and any(
-            row.instances or (peer.standing and row.count_of(peer) < row.at.held)
-            for stream in context.streams.values()
-            for row in stream.rows
-        ):
-            self._sure.discard(peer.name)
-
-
 class Receipts:
     """`on_lost_run` is called when a peer shows that commands were handed over which this folder lacks."""
 
     def __init__(self, context: Context, is_first: bool, on_lost_run: Callable[[], None]) -> None:
         self._context, self._on_lost_run, self._is_whole = context, on_lost_run, is_first
-        self._places: Places = {}  # It is replaced and never changed, so that a deposit can refer to it.
+        self.places: Places = {}  # It is replaced and never changed, so that a deposit can refer to it.
         self._past: Places = {}  # the same without this process's commands
         self._since = context.folder.since
         self._heard: dict[Peer, Kept] = {}
@@ -109,7 +74,7 @@ class Receipts:
 
     def _take_in(self, receipt: Receipt, last_epoch: int) -> bool:
         """Returns whether the folder lacked some of it."""
-        context, before = self._context, self._places
+        context, before = self._context, self.places
         self._since = max(self._since, min(receipt.since, last_epoch))
         for name, urgent, place in receipt.places:
             epoch = place.order.epoch
@@ -117,7 +82,7 @@ class Receipts:
                 lane = context.lanes[name][urgent]
                 self._past[lane] = max(self._past.get(lane, NOWHERE), place)
                 self._raise(lane, place)
-        return self._places is not before
+        return self.places is not before
 
     def is_new(self, row: Row, slot: int) -> bool | None:
         """None while more witnesses may come. A process waits for them once, and only for a moment."""
@@ -164,24 +129,27 @@ class Receipts:
         context, lane, place = self._context, row.lane, row.place(slot)
         if not context.has_stayed(lane.name, row.stream.epoch):
             return True
-        if self._places.get(lane, NOWHERE) <= place:
-            self._raise(lane, row.place(row.at.count))
+        epoch = context.epochs[max(row.stream.epoch, context.folder.closed)]
+        if self.places.get(lane, NOWHERE) <= place:
+            # Where no answer is awaited the place is exact, so that a witness can compare it with its own.
+            is_alone = context.is_saved_by(epoch, ())
+            self._raise(lane, row.place(slot + 1 if is_alone else row.at.count))
             self._write()
         savers = (peer for peer, places in self._saved.items() if places.get(lane, NOWHERE) > place)
-        if context.is_saved_by(context.epochs[max(row.stream.epoch, context.folder.closed)], savers):
+        if context.is_saved_by(epoch, savers):
             return True
         self._waiting[row] = None
         return False
 
     def _raise(self, lane: Lane, place: Place) -> None:
-        if place > self._places.get(lane, NOWHERE):
-            self._places, self._has_news = self._places | {lane: place}, True
+        if place > self.places.get(lane, NOWHERE):
+            self.places, self._has_news = self.places | {lane: place}, True
 
     def _receipt(self) -> Receipt:
         context, folder = self._context, self._context.folder
         places = [
             (lane.name, lane.urgent, place)
-            for lane, place in self._places.items()
+            for lane, place in self.places.items()
             if context.has_stayed(lane.name, place.order.epoch)
         ]
         receipt = Receipt(folder.met[context.me.name], self._since, places)
@@ -212,10 +180,10 @@ class Receipts:
             context.dirty, self._waiting = context.dirty | self._waiting, {}
         self._has_news, deposit = False, None
         for link, sent in self._sent.items():
-            is_due = sent != (self._places, self._is_whole) and (self._is_whole or self._places)
+            is_due = sent != (self.places, self._is_whole) and (self._is_whole or self.places)
             if is_due and link not in self._unanswered:
                 link.say(deposit := deposit or Deposit(self._receipt(), self._is_whole))
-                self._sent[link] = self._places, self._is_whole
+                self._sent[link] = self.places, self._is_whole
                 self._unanswered.add(link)
 
     def _become_whole(self, is_admitted: bool) -> None:

@@ -239,6 +239,8 @@ class Voting:
     def has(self, row: Row, recalled: Recalled) -> bool:
         """Whether the folder has this vote of its own, or needs it no more."""
         slot, vote = recalled.header.slot, (digest_of(recalled.header), recalled.type)
+        if row in self.rows and recalled.type >= self.rows[row].program.types:
+            return True  # It is an intent of release 0.9.0, and no vote.
         saved = load_instance(self.context.store, row, slot)
         return (
             slot < row.at.stable or vote[0] in saved.recalled or any(cast[:2] == vote for cast in saved.cast)
