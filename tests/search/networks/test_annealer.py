@@ -80,12 +80,9 @@ def test_a_circuit_that_it_wrote_is_read_back_as_the_same_messages():
 
 
 def test_under_many_placements_only_signals_that_two_values_can_reach_take_a_lock():
-    problem, rng = graph([4] * 4, combinations(range(4), 2), ["byzantine:1,outage:1@site"]), Random(1)
-    annealer, annealed = next(
-        one for _ in range(20) if (one := anneal(problem, Limits(), rng, 60))[1].charges
-    )
-    net = annealer.net(annealed)
-    finals = [gate for slot, gate in net.gates.items() if slot % WIDTH == lib.FINAL]
+    problem = graph([3] * 4, combinations(range(4), 2), ["crash:3", "byzantine:2"])
+    annealer, annealed = anneal(problem, Limits(), Random(1), 60)
+    finals = [gate for slot, gate in annealer.net(annealed).gates.items() if slot % WIDTH == lib.FINAL]
     assert finals
     assert all(term.relay for gate in finals for term in gate)
     assert_proven(problem, annealer, annealed)

@@ -58,20 +58,24 @@ def solve(
     def meets(price: float) -> bool:
         return price <= most and price < math.inf
 
+    def is_late() -> bool:
+        seconds = budget.seconds if meets(search.price) else budget.seconds_for_first
+        return spent + time.thread_time() - began >= seconds
+
     def steps() -> Iterator[None]:
         if own := (yield from best_own(problem, starts, referee)):
             search.add_seed(own)
         for is_between_runs in search.run() if referee.price > bound else ():
-            is_late = spent >= (budget.seconds if meets(search.price) else budget.seconds_for_first)
-            if is_late or is_between_runs:
+            if is_between_runs or is_late():
                 has_stalled = meets(search.price) and stopping.has_stalled(search.clock, search.outlook)
-                is_over = is_late or search.price <= bound or has_stalled
+                is_over = is_late() or search.price <= bound or has_stalled
                 is_awaited = search.price <= most < referee.price
                 if search.price < referee.price and (
                     is_over or is_awaited or stopping.may_check(search.clock)
                 ):
                     search.hand_over()
-                is_over = is_over and (meets(referee.price) or spent >= budget.seconds_for_first)
+                # If the check has used up the time, it ends now, so that its turn is not cut short first.
+                is_over = (is_over and meets(referee.price)) or (is_late() and search.price >= referee.price)
                 if is_over or stopping.may_be_bulky(search.clock):
                     search.hand_over_bulky()
                 if is_over:
