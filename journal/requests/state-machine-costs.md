@@ -61,6 +61,7 @@ The steps for sizes are from one run of three versions side by side.
 - **Findings that hold rows ready to store.** The one large piece of that, parsing a verdict's body, fell to a few microseconds with a decoder for five fields, and the logged command stayed as it was.
 - **Fewer writes.** The 1.7 saves of a request are one live run and 0.7 writes of plans, since a task already saves all its plans at once. A worker has at most two tasks, so it has nothing to group. The followers group the writes of different workers.
 - **A bound on unsaved results** was already there. A worker gets a second task while one is saving, and no third. `test_a_worker_begins_its_next_task_while_a_write_waits_and_no_more_than_that` shows it.
+- **Naming closed requests apart lost their order on a page.** At first the coordinator let them leave before new ones joined. A fleet asks again and then cancels, so the search ended, and its unproven find with it. `test_nor_is_a_plan_lost_when_its_search_is_cut_short` showed that, and they now leave last.
 - **Comparing runs from different moments misled.** The first changes seemed to halve the cost, where the paired replay showed a sixth. Much of what is left is native: look-ups, decoding and the table's write.
 
 ## What stands in the way
