@@ -22,6 +22,8 @@ SLICE_SECONDS = 0.025
 """Of CPU time."""
 FASTER_SECONDS = 2.0
 """The CPU time in which a plan with a lower delay must be found."""
+FIRST_ROUND_SECONDS = 2.0
+"""An origin that has no plan after so long may need the construction, so every search of it then builds."""
 
 Start = tuple[str, tuple[str, ...]]
 """A text with its ranks, as names."""
@@ -102,12 +104,13 @@ class OriginSearcher:
     def _solve(self, limits: Limits, seconds_for_first: float, starts: Sequence[Start]) -> Iterator[Harvest]:
         # A threshold request is spared the 15 ms of these.
         from rbfoundry.search.plans.solving import Budget, solve
-        from rbfoundry.search.plans.tactics import TEAM
+        from rbfoundry.search.plans.tactics import BUILDERS, TEAM
 
         part = self._part
         budget = Budget(
             part.ends_after or math.inf, math.inf if part.persists else 1, seconds_for_first, part.worth
         )
+        team = TEAM if self.best or part.searched < FIRST_ROUND_SECONDS else TEAM[:BUILDERS]
         bar = Charges(*self.best) if self.best else None
         return solve(
             self._problem,
@@ -117,7 +120,7 @@ class OriginSearcher:
             tuple(starts),
             bar=bar,
             library=self._shelves.library(),
-            tactics=TEAM[part.stream % len(TEAM)],
+            tactics=team[part.stream % len(team)],
             checker=remembered_check,
             is_barred=lambda key: key[:KEY_START] in self.disputed,
         )

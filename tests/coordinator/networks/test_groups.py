@@ -82,6 +82,16 @@ def test_a_lone_request_has_each_origin_searched_on_several_workers_with_differe
     assert sum(part.prices for part in parts) == 2
 
 
+def test_a_worker_that_comes_late_joins_a_lone_request_and_ends_with_the_others():
+    (world := Networked(2)).search("r")
+    world.run(0.5)
+    world.stamps["w2"] = world.do(c.Join("w2", "life"))
+    world.run(TICK)
+    *first, late = sorted((job.parts[0] for job in world.tasks()), key=lambda part: part.stream)
+    assert [part.ends_after for part in first] == [policy.SPARE_CPU] * 2
+    assert late.ends_after == pytest.approx(policy.SPARE_CPU - 0.5, abs=2 * TICK)
+
+
 def test_a_lone_request_waits_for_no_clock():
     world = Networked(1)
     world.search("r")

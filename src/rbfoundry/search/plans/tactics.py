@@ -171,3 +171,4 @@ _ANNEALING = PlanTactics(head_start=1000, building=0.05)
 TEAM = PlanTactics(), PlanTactics(head_start=60, building=1), _ANNEALING, _ANNEALING
 """For the searches of one origin, in turn. On a sparse network only the construction is sure of a plan, but
 an annealed one costs far less. So the second search builds early, and the next two need not."""
+BUILDERS = 2
