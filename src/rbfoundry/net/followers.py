@@ -20,6 +20,7 @@ from rbfoundry.ledger.disk import REPLICAS
 from rbfoundry.ledger.lanes import Lane
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.ledger.timing import (
+    ATTEMPT_SECONDS,
     DETOUR_SECONDS,
     HOME_SECONDS,
     LOCATE_SECONDS,
@@ -52,6 +53,8 @@ class Followers:
         self._finding: asyncio.Task[None] | None = None
         self._probes: dict[int, asyncio.Task[_Is]] = {}
         self._calls = 0
+        self._round_trips = [0.0] * REPLICAS
+        """Of each replica's last probe, or a guess that rises while none is answered."""
 
     async def ask(self, request: Callable[[], Call]) -> Outcome:
         """Raises Refused."""
@@ -70,7 +73,7 @@ class Followers:
     async def reach(self) -> None:
         """Returns once a replica that has a leader answers. That waits in no queue, and for no log."""
         for turn in itertools.count():
-            if (await self._survey(LOCATE_SECONDS)).keys() - {_Is.OUT}:
+            if (await self._survey()).keys() - {_Is.OUT}:
                 return
             await pause(turn + 2)
 
@@ -100,7 +103,9 @@ class Followers:
 
     async def _attempt(self, index: int, call: Call | wire.PassOn, answer: asyncio.Future[Outcome]) -> None:
         try:
+            began = time.monotonic()
             reply: wire.Answer = await self._channels[index].call(call, wire.Answer, None)
+            self._round_trips[index] = min(self._round_trips[index], time.monotonic() - began)
             if isinstance(reply, Outcome) and not answer.done():
                 answer.set_result(reply)
         except Unreachable:
@@ -113,7 +118,7 @@ class Followers:
         """Returns when the attempt has ended, or another replica should have the call too."""
         seconds, was_out = PATIENT_WATCH_SECONDS if is_patient else WATCH_SECONDS, False
         while not (await asyncio.wait([attempt], timeout=seconds))[0]:
-            probe = self._probe(index, LOCATE_SECONDS)
+            probe = self._probe(index)
             await asyncio.wait([attempt, probe], return_when=asyncio.FIRST_COMPLETED)
             if attempt.done():
                 return
@@ -145,7 +150,7 @@ class Followers:
         """A new leader may speak before its followers, so it must be alone in two surveys running."""
         alone = None
         for turn in itertools.count():
-            found = await self._survey(LOCATE_SECONDS * min(1 + turn // 2, 8))
+            found = await self._survey()
             index = found.get(_Is.FIT)
             if index is None and _Is.BEHIND in found:
                 index = found[_Is.BEHIND] if self.home is None or self._home_leads else self.home
@@ -159,24 +164,28 @@ class Followers:
             alone = found.get(_Is.LEADER)
             await pause(turn + 2)
 
-    async def _survey(self, timeout: float) -> dict[_Is, int]:
-        """Ask the replicas in a random order until one is fit. One that is slow does not hold up the next."""
-        order, found = random.sample(range(REPLICAS), REPLICAS), dict[_Is, int]()
-        asked: dict[asyncio.Task[_Is], int] = {}
-        while (order or asked) and _Is.FIT not in found:
+    async def _survey(self) -> dict[_Is, int]:
+        """Ask the replicas in a random order until one is fit. A slow one is left to the next survey."""
+        asked = {probe: index for index, probe in self._probes.items() if not probe.done()}
+        order = [index for index in random.sample(range(REPLICAS), REPLICAS) if index not in asked.values()]
+        found, until = dict[_Is, int](), time.monotonic() + LOCATE_SECONDS
+        while (order or (asked and time.monotonic() < until)) and _Is.FIT not in found:
             if order:
-                asked[self._probe(order[-1], timeout)] = order[-1]
+                asked[self._probe(order[-1])], until = order[-1], time.monotonic() + LOCATE_SECONDS
                 order.pop()
             done, _ = await asyncio.wait(asked, timeout=WATCH_SECONDS, return_when=asyncio.FIRST_COMPLETED)
             for probe in done:
                 found.setdefault(probe.result(), asked.pop(probe))
         return found
 
-    def _probe(self, index: int, timeout: float) -> asyncio.Task[_Is]:
+    def _probe(self, index: int) -> asyncio.Task[_Is]:
         async def probe() -> _Is:
             question = wire.PassOn(wire.Locate(ledger=self._directory.ledger), here=True)
+            began, timeout = time.monotonic(), LOCATE_SECONDS + self._round_trips[index]
+            self._round_trips[index] = min(2 * timeout, ATTEMPT_SECONDS)
             with contextlib.suppress(Unreachable, Refused):
                 reply: wire.Answer = await self._channels[index].call(question, wire.Answer, timeout)
+                self._round_trips[index] = time.monotonic() - began
                 if isinstance(reply, Outcome):
                     return _Is.FIT
                 if reply.leader is not None:

@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -69,3 +69,27 @@ def test_a_call_goes_to_the_leader_when_all_followers_are_out_and_not_when_they_
     (only,) = sent_to(monkeypatch, lane, BEHIND, BEHIND)
     assert only != 0
     assert sent_to(monkeypatch, lane, OUT, OUT)[1:] == [0]
+
+
+def test_a_client_that_is_far_from_all_working_replicas_reaches_them_and_keeps_its_follower(monkeypatch):
+    async def call(request, reply, timeout):
+        """A round trip takes five times as long as a near client waits for a probe."""
+        if isinstance(request.call, wire.Query):
+            sent.append(request)
+            await asyncio.sleep(0.3)
+            return Outcome()
+        await asyncio.sleep(min(timeout, 0.05))
+        if timeout < 0.05:
+            raise Unreachable
+        return FIT
+
+    async def main():
+        client = followers.Followers(Mock(ledger="", until_told=AsyncMock()), [near, *[Mock(call=call)] * 4])
+        await asyncio.wait_for(client.reach(), 20)
+        await client.ask(lambda: wire.Query(b"", 0))
+
+    sent, near = [], Mock(call=AsyncMock(return_value=wire.Redirect(None)))
+    for name in "WATCH_SECONDS", "LOCATE_SECONDS":
+        monkeypatch.setattr(followers, name, 0.01)
+    asyncio.run(main())
+    assert len(sent) == 1

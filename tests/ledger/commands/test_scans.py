@@ -93,6 +93,10 @@ def test_a_scan_waits_for_one_of_each_other_engineer():
     assert trips[:3] == [[0, 99, 49], [1, 98], [2]]
 
 
+def test_equal_scans_make_one_call():
+    assert round_trips([(f"engineer-{number % 20}", 7) for number in range(200)]) == [[7]]
+
+
 def test_engineers_who_read_at_once_share_round_trips():
     assert list(map(len, round_trips([(f"engineer-{key}", key) for key in range(80)]))) == [AT_ONCE] * 5
 
