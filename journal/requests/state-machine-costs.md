@@ -67,3 +67,5 @@ The steps for sizes are from one run of three versions side by side.
 ## What stands in the way
 
 A request on a network still costs each replica about 2.3 ms here, against a reasoned floor of about 1. It reads about 110 rows and writes about 75, and no function has over a ninth of the time. Half of vetting is the plan's key, and a sixth each are parsing and the problem's id. Each is now worked out once, so a further gain needs those in native code.
+
+On 504 real workers, before live runs were shared, problems were remembered singly and the table had its filter in memory, applying took about 5 ms a request, or 45% of a follower's loop. Queries took 14%. All four followers' loops were full until 90% of the requests had closed. So applying alone needed about 20 s of a study whose limit was 18 s. The burst was saved in 15.8 s, against a target of 15.
