@@ -35,10 +35,11 @@ That is a round trip and two syncs. One receipt covers all the batches that wait
 
 ## Wrong guesses
 
-An independent test on real processes found three ways to a second `delivery` in the first version. Each has a case in `testbed/streams/cases/receipts.py`.
+An independent test on real processes found four ways to a second `delivery` in the first version. Each has a case in `testbed/streams/cases/receipts.py`.
 
 - A pair's witness trusted the member's count, which could leave before its second deposit.
 - Receipts were kept by name, so a replaced device that was switched on again overwrote its successor's. They are now kept by key.
+- For a closed epoch it was enough that all had whole receipts, although a member may have been a quorum alone there.
 - A member that went back to release 0.9.0 left a whole receipt behind. Its witnesses now stop calling it whole.
 
 The same test found that an intent of release 0.9.0, handed back after the upgrade, was taken for a lost vote.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.streams import wire
 from testbed.streams import lies
-from testbed.streams.cases.stage import A_WHILE, kinds, send_command, set_moods
+from testbed.streams.cases.stage import A_WHILE, data_to, kinds, send_command, set_moods
 from testbed.streams.designs import EAGER
 from testbed.streams.judge.record import DELIVERY, REPLAYED
 from testbed.streams.world import World
@@ -240,5 +240,19 @@ def a_receipt_says_nothing_of_a_release_that_was_put_back():
     world.run(1)
     _, had = _lose_a_run(world, "abcd")
     world.restore("b")
+    world.rest()
+    assert had() == [DELIVERY, REPLAYED]
+
+
+def what_a_member_has_handed_over_alone_is_not_new_after_the_closing():
+    world = World.running("two-crashes-3")
+    world.drop(lambda sender, _receiver, _message: sender == "b")
+    _, had = _lose_a_run(world, "abc")
+    world.drop(data_to("b"))
+    world.change(name="crash-3")
+    world.restore("b")
+    world.give_files("b")
+    world.run(1)
+    assert world["b"].health().closed == 2
     world.rest()
     assert had() == [DELIVERY, REPLAYED]

@@ -49,8 +49,8 @@ class Keeping:
 
         `commands` is how far this member has handed them over itself.
         """
-        context, now = self._context, self._context.entered
-        if not now.is_quorum(now.mask([peer])):
+        context = self._context
+        if not any(epoch.is_quorum(epoch.mask([peer])) for epoch in context.open_epochs()):
             return
         held = [row for stream in context.streams.values() for row in stream.rows]
         if peer.standing is None and not any(row.instances for row in held):

@@ -109,7 +109,8 @@ class Receipts:
         context = self._context
         witnesses = [context.me, *(peer for peer, kept in self._heard.items() if kept.is_whole)]
         if epoch.number < context.folder.closed:  # Its model may no longer hold.
-            return {peer.name for peer in witnesses}.issuperset(epoch.certificate.names)
+            names = {peer.name for peer in witnesses}
+            return names.issuperset(epoch.certificate.names) and not epoch.has_brief_quorums
         if epoch.is_strong(epoch.mask(witnesses)) and not epoch.has_brief_quorums:
             return True
         rest = epoch.everyone & ~epoch.mask(peer for peer, kept in self._heard.items() if kept.is_sure)
