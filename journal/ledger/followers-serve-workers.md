@@ -46,6 +46,17 @@ A burst of 49,000 with 33 ms for each sync was saved in 9.9 s once its parts too
 
 For verdicts from 200 workers, `benchmarks.ledger.crowd` gave the leader 59 to 78 µs each, against 116 to 169 before.
 
+On 504 real workers, two runs of the study lie before and after followers began to hold writes back. Shared live runs and other cuts came between them too.
+
+| | Took, s | The leader's loop, CPU s | A follower's | Workers idle behind a replica | Tasks' reads and saves, s |
+|---|---|---|---|---|---|
+| Before | 62 | 42 | 47 to 51 | 27% | 13,894 and 2,025 |
+| After | 41 | 28 | 31 to 37 | none measured | 1,373 and 1,621 |
+
+A burst of 49,000 was saved there in 15.6 s, with no change of leader.
+
+**Cost.** A worker now depends on its follower. If that freezes, its urgent calls lose about 0.8 s, and its batches and verdicts up to 3.5 s. Writes resume 0.5 s after the leader freezes.
+
 ## What was tried, or weighed
 
 | Option | Outcome |
