@@ -50,13 +50,13 @@ The delays of the last two columns and of the networks are in steps of 2 ms.
 
 ## Where a third or more may fail
 
-No rule can help there, unless a restart may stop alarms. Take b Byzantine members and c crashes, with f = b + c and n ≤ 3f. Divide the members into M, of b Byzantine members with the origin among them and c others, and L and R, of at most f each. With six under `byzantine:1,crash:1`, each has two.
+No rule can keep one payload for each version there, unless a restart may stop alarms. Take b Byzantine members and c crashes, with f = b + c and n ≤ 3f. Divide the members into M, of b Byzantine members with the origin among them and c others, and L and R, of at most f each. With six under `byzantine:1,crash:1`, each has two.
 
 1. In one run all of M is correct, and R has failed in silence. The origin sends the alarm A, so L must deliver it.
 2. In another, all of M is correct, its c others have just restarted on their own folders, and L has failed. The origin sends the alarm B in the same slot. A restart is no fault, so R must deliver it.
-3. In the third, L and R are correct, and their links to each other are slow. The b Byzantine members act towards L as in the first run, and towards R as in the second. The c others run the first, are put back to images from before it, and then hear only M and R. That is b Byzantine faults and c crashes.
+3. In the third, L and R are correct, and their links to each other are slow. So are those between R and the c others, until these are restored. The b Byzantine members act towards L as in the first run, and towards R as in the second. The c others run the first, are put back to images from before it, and then hear only M and R. That is b Byzantine faults and c crashes.
 
-L cannot tell the third run from the first. R and the restored members cannot tell it from the second, since an image equals a folder after a crash at that time. So L delivers A, and R delivers B, under one version. A runtime could later hand everyone both, but the programs have by then acted on conflicting commands, which is what the protocol is there to prevent. The argument uses no clock, and holds for any number of messages. It fails only with storage that cannot be put back, or if a restarted member may wait for L.
+L cannot tell the third run from the first. R and the restored members cannot tell it from the second, since an image equals a folder after a crash at that time. So L delivers A, and R delivers B, under one version. An independent review found this sound, and noted what it does not show. A runtime could later hand everyone both, so that the sets end equal, although programs have by then acted on conflicting commands. That has not been tried. The argument uses no clock, and holds for any number of messages. It fails only with storage that cannot be put back, or if a restarted member may wait for L.
 
 ## Other ways, only reasoned
 

@@ -465,4 +465,6 @@ _add("a name has one receipt", "a_replaced_device_does_not_overwrite_its_success
      _KEEPING + "_save", "peer.key", "peer.name.encode()")
 _add("a receipt outlives a downgrade", "a_receipt_says_nothing_of_a_release_that_was_put_back",
      _KEEPING + "on_first_standing", "elif kept.is_whole", "elif False")
+_add("a copy is a witness", "copies_that_have_recovered_beside_an_absent_member_are_not_its_witnesses",
+     _KEEPING + "__init__", "", "is_copy = False")
 # fmt: on

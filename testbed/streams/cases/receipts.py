@@ -256,3 +256,17 @@ def what_a_member_has_handed_over_alone_is_not_new_after_the_closing():
     assert world["b"].health().closed == 2
     world.rest()
     assert had() == [DELIVERY, REPLAYED]
+
+
+def copies_that_have_recovered_beside_an_absent_member_are_not_its_witnesses():
+    world = World.running("crash-4")
+    copies = {label: world[label].backup() for label in "ac"}
+    image, had = _lose_a_run(world, "abc", "acd")
+    world.mend()
+    for label, copy in copies.items():
+        world.restore(label, copy, is_copy=True)
+        world.run(2 * A_WHILE)
+        assert world[label].health().states[label] == "up"
+    world.restore("b", image)
+    world.run(A_WHILE)
+    assert had() == [DELIVERY, REPLAYED]

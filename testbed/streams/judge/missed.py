@@ -121,5 +121,6 @@ def _is_within_reach(record, call, gap):
 def _is_cut_off_by_force(record, gap, absent, lies):
     """Whether a forced closing has lost some of it. A liar may name predecessors that it has never signed."""
     epoch = int(gap.version[1:9], 16)
-    is_lost = lies or 0 < gap.count <= sum(call.epoch in (0, epoch) for call in absent)
+    most = sum(call.epoch in (0, epoch) for call in absent)  # A crash may have swallowed an `accepted`.
+    is_lost = lies or (any(call.epoch == epoch for call in absent) and 0 < gap.count <= most)
     return record.excuse(Excuse.FORCED, record.forced_at(epoch) <= gap.at and is_lost)

@@ -5,6 +5,8 @@ from math import inf
 from testbed.streams.judge.excuses import Excuse
 from testbed.streams.judge.record import DELIVERY, MISSED, REPLAYED, need, show
 
+WITNESS_SECONDS = 3  # that a start may wait before it leaves its first whole receipt
+
 
 def judge(record):
     for reading in record.readings:
@@ -119,7 +121,8 @@ def _judge_commands(record, session):
     run, faults = session.run, record.newest.faults
     earlier = [each for each in record.runs if each.label[0] == run.label[0] and each is not run]
     ended = max((each.ended for each in earlier if each.began < run.ended), default=inf)
-    rested, present = next((rest for rest in reversed(record.rests) if rest[0] <= ended), (0, ()))
+    by = ended - WITNESS_SECONDS
+    rested, present = next((rest for rest in reversed(record.rests) if rest[0] <= by), (0, ()))
     if ended == inf or rested < record.newest.at or not any(each in present for each in earlier):
         return
     logged = {event.id: event for event in run.folder.log if event.run is run}

@@ -70,6 +70,10 @@ def test_a_removed_member_counts_a_peer_that_does_not_take_its_word_for_a_stream
     assert simulate(77000405, commands=0.3)["changes"]
 
 
+def test_a_pair_repeats_no_command_that_was_sent_before_the_partners_first_word():
+    assert simulate(78000878, group="pair", commands=0.7)["empty starts"]
+
+
 def test_a_first_status_is_not_complete_without_its_votes():
     assert simulate(500635, group="uniform-3")["empty starts"]
 

@@ -74,7 +74,7 @@ class Rules:
         )
         self.serving = Serving(context, history)
         self.voting = self.voting_class(context, history, cache, self.serving)
-        self.keeping = Keeping(context)
+        self.keeping = Keeping(context, is_copy)
         self.receipts = Receipts(context, self.meetings.is_first, lambda: self._on_rival(is_news=True))
         self.ballots = Ballots(context, history, cache)
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
@@ -143,6 +143,7 @@ class Rules:
         for part in self.voting, self.statuses, self.serving:
             part.on_connect(link)
         self.meetings.tell(link, self.opening.stream)
+        self.keeping.on_connect(peer)
 
     def close_link(self, link: Link) -> None:
         """What the peer has said still counts, like a message that was slow."""
