@@ -106,3 +106,10 @@ def test_a_check_that_the_coordinator_drops_loses_its_checkpoints_and_no_other_d
         host.erase(subject)
     assert host.checkpoints == {"open": "job-open"}
     assert os.listdir(tmp_path / "w1") == ["open"]
+
+
+def test_checkpoints_that_have_lost_their_job_are_still_reported(tmp_path):
+    subject = Job("a", MODEL, Reduction.ORDER, "").subject
+    for name in subject, "results":
+        (tmp_path / name).mkdir()
+    assert Folder(tmp_path, 1000).jobs == {subject: ""}

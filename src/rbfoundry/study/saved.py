@@ -19,7 +19,9 @@ Standing = Mapping[str, Claims]
 
 
 def standing_of(plans: Iterable[api.Plan]) -> Claims:
-    return {(plan.key, plan.price): (plan.proof, plan.optimal) for plan in plans}
+    """Two origins may share a key and a price, but not their bound. The optimal one then counts."""
+    ordered = sorted(plans, key=lambda plan: plan.optimal)
+    return {(plan.key, plan.price): (plan.proof, plan.optimal) for plan in ordered}
 
 
 def rows_of(group: StudyGroup, standing: Standing | None, is_withdrawn: bool = False) -> list[Row]:

@@ -17,7 +17,7 @@ SPARED_BYTES = 2 << 30
 """Of the disk, which a replica may share. That stops taking verdicts at half as much."""
 KEEP_SECONDS = 3600.0
 """The checkpoints of a check that no shard has held for this long are removed."""
-_CHECKS = "*/" + "[0-9a-f]" * NAME_DIGITS
+_CHECK = "[0-9a-f]" * NAME_DIGITS
 """The operator chose the folder above, so it may hold other things."""
 _JOB = "job"
 """A file beside a check's checkpoints, with the id of the job that needs them."""
@@ -30,8 +30,8 @@ class Folder:
     def __init__(self, path: Path, max_bytes: int) -> None:
         self.path, self._max_bytes = path, max_bytes
         self._used, self._opened_at = 0, time.monotonic()
-        self.jobs: dict[str, str] = {}
-        """The job of each subject that may have checkpoints here."""
+        self.jobs = {check.name: "" for check in path.glob(_CHECK)}
+        """The job of each subject that may have checkpoints here. An unfinished erasure may leave none."""
         for file in path.glob(f"*/{_JOB}"):
             with contextlib.suppress(OSError, ValueError):
                 self.jobs[file.parent.name] = file.read_text()
@@ -52,7 +52,7 @@ class Folder:
         with contextlib.suppress(OSError):
             os.utime(self.path / held)
         for check in (
-            self.path.parent.glob(_CHECKS) if time.monotonic() - self._opened_at > KEEP_SECONDS else ()
+            self.path.parent.glob(f"*/{_CHECK}") if time.monotonic() - self._opened_at > KEEP_SECONDS else ()
         ):
             with contextlib.suppress(OSError):
                 if time.time() - check.stat().st_mtime > KEEP_SECONDS:
