@@ -92,7 +92,7 @@ class Scheduler:
         """A lease up to that epoch which the ledger did not list had ended before this coordinator led."""
         self._expired: dict[Stamp, None] = {}
         self._now = self._began = self._pulsed = self._staffed_at = self._pressed_at = now
-        self._unspent = 0.0
+        self._unspent, self._shared_at = 0.0, now
         self._unsaved_since = math.inf
         self._unheard: set[str] = set()
         self._inherited: list[str] = []
@@ -326,9 +326,11 @@ class Scheduler:
         was_behind, self.is_behind = self.is_behind, False
         deque(some(self._shares.balance(searchers := self._searchers(), now), MAIN_SLICES), 0)
         self._staffing.follow_shares()
-        # How a group is divided depends on its line's whole share, and on the tasks that workers bring along.
-        is_sharing = self.is_behind and self._shares.total < searchers
-        if not (is_sharing or (is_adopting and now < self._began + 2 * timing.LATE)):
+        # How a group is divided depends on its line's share and on the tasks that workers bring, so it waits.
+        self._shared_at = self._shared_at if self.is_behind and self._shares.total < searchers else now
+        if not (
+            0 < now - self._shared_at < timing.PULSE or (is_adopting and now < self._began + 2 * timing.LATE)
+        ):
             tasks = placing.place_tasks(self.groups, self._shares.given, bool(searches.needed))
             deque(some(tasks, MAIN_SLICES), 0)
         self.is_behind |= was_behind

@@ -1,6 +1,7 @@
 """A backlog within the limits deposes no coordinator, and makes no step of its loop long."""
 
 from collections import deque
+from itertools import islice, repeat
 
 from msgspec.structs import replace
 
@@ -13,14 +14,24 @@ from rbfoundry.catalog.requests.origins import prepared_or_refused, submission
 from rbfoundry.cluster.messages import JobReport
 from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.leading.succession import Succession
-from rbfoundry.coordinator.phases import Waiter
+from rbfoundry.coordinator.phases import Phase, Waiter
 from rbfoundry.coordinator.placing import MOST_TASKS
 from rbfoundry.coordinator.shares import Claim, Shares
 from rbfoundry.coordinator.sizes import search
 from rbfoundry.coordinator.sizes.search import Search
 from rbfoundry.worker.pricing import Pricing
 from tests.coordinator.for_batches import batch, until_closed
-from tests.coordinator.for_networks import FAULTS, GOOD, PAIR, UNEVEN, Networked, everywhere, price, tariff
+from tests.coordinator.for_networks import (
+    FAULTS,
+    GOOD,
+    PAIR,
+    UNEVEN,
+    Networked,
+    everywhere,
+    hold,
+    price,
+    tariff,
+)
 from tests.coordinator.for_sizes import EVERYTHING, FAIR
 from tests.coordinator.world import World, at_once
 
@@ -192,3 +203,34 @@ def test_batches_that_trade_workers_leave_enough_moves_for_a_single_request():
         claim(f"batches-{number}", 200.0, 500)
     claim("single", 0.0, 8, yields=False)
     assert shares.given["single"] == 8
+
+
+def test_a_request_whose_awaited_proof_is_overtaken_by_anothers_pricing_is_answered():
+    world = Networked()
+    world.quick = (LiveJob, Pricing)
+    world.search("waiting", first=True)
+    world.find_plan(GOOD, checked=False)
+    world.run(1)
+    batch(world, [PAIR], "bob")
+    world.run(1)
+    group = world.scheduler.groups.open["b.0"]
+    assert world.holders(ProveJob) and not group.tasks and group.phase is Phase.PROVING
+    hold(world, GOOD)
+    world.search("pricing", engineer="eve", seconds=0)
+    world.quick += (ProveJob,)
+    world.run(5)
+    assert world.prices("b.0") == everywhere(price(GOOD))
+
+
+def test_a_single_request_gets_a_task_although_the_sharing_of_workers_never_settles(monkeypatch):
+    def unsettled(shares, workers, now, balance=Shares.balance):
+        yield from balance(shares, workers, now)
+        yield from repeat(None)
+
+    world = Networked(40)
+    monkeypatch.setattr(Shares, "balance", unsettled)
+    world.do(submission("single", "bob", api.Question(faults=FAULTS, network=PAIR)))
+    at_once(world.scheduler.update(world.ask(c.GetChanges(world.cursor)), world.now))
+    for step in range(5):
+        world.scheduler.plan(world.now + step / 10, lambda steps: islice(steps, 50))
+    assert world.scheduler.groups.open["single"].tasks

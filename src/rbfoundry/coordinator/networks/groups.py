@@ -43,6 +43,8 @@ from rbfoundry.core.problem import ProblemId
 TOGETHER_SECONDS, LATE_SECONDS = 0.1, 1.25
 """Idle workers join a round only so soon after it began, since the request waits for the last of them. The
 second holds while none of its turns has ended, which shows that the origin is hard."""
+LOOK_AGAIN_SECONDS = 15.0
+"""A request that waits only for others' work is reviewed this often, so that missed news costs only time."""
 TICK_SECONDS = 0.5
 """How often the clock of a `--time` is saved."""
 
@@ -200,7 +202,7 @@ class Groups:
 
     def _hear(self, group: Group, job: TaskJob, turn: Turn) -> None:
         stake, is_current = group.stakes[turn.problem_id], job.generation == self.generation
-        problem, search = stake.problem, stake.search
+        problem, search, best = stake.problem, stake.search, stake.search.best
         names = [search.name] if turn.effort.cpu_seconds else []
         problem.spend(turn.effort, names, names if is_current else [])
         group.used += turn.effort.cpu_seconds
@@ -215,7 +217,7 @@ class Groups:
                 problem.add_find(self._proof_of(group, stake, find), search)
             else:
                 problem.add_proof(self._proof_of(group, stake, find), stake.proofs)
-        if turn.unproven:
+        if turn.unproven or search.best is not best:  # A better plan ends the proofs that others await.
             self._stir(*search.stakes)
 
     def _proof_of(self, group: Group, stake: Stake, find: Find) -> ProveJob:
@@ -322,6 +324,8 @@ class Groups:
         group.phase = min(phase, Phase.PROVING) if proofs or not group.is_priced else phase
         if group.phase is Phase.READY:
             self.ready[record.id] = None
+        elif not (needs or group.tasks):
+            wait = min(wait, LOOK_AGAIN_SECONDS)
         if wait < math.inf:
             later = max(self.clock + wait, math.nextafter(self.clock, math.inf))
             self._due[record.bulk].advance(record.id, later)
