@@ -10,4 +10,4 @@ Rank 2. Found by reading the code, after one of three studies of 4,000 requests 
 
 **Fix.** Whenever a search's best plan changes, all its requests are reviewed. A request that waits only for others' work is also reviewed every 15 s, so any other missed news costs only time.
 
-**Test.** `test_a_request_whose_awaited_proof_is_overtaken_by_anothers_pricing_is_answered` in [test_backlogs.py](../../tests/coordinator/sharing/test_backlogs.py). Without the fix its request is still open after 300 s, and with it the answer comes before the first 15 s are over.
+**Test.** `test_a_request_whose_awaited_proof_is_overtaken_by_anothers_pricing_is_answered` in [test_backlogs.py](../../tests/coordinator/sharing/test_backlogs.py). Without the fix its request is still open after 100 s, and with it the answer comes before the first 15 s are over.

@@ -208,9 +208,9 @@ def test_batches_that_trade_workers_leave_enough_moves_for_a_single_request():
 def test_a_request_whose_awaited_proof_is_overtaken_by_anothers_pricing_is_answered():
     world = Networked()
     world.quick = (LiveJob, Pricing)
-    world.search("waiting", first=True)
+    batch(world, [PAIR], "ann", "earlier")
     world.find_plan(GOOD, checked=False)
-    world.run(1)
+    world.run(4)
     batch(world, [PAIR], "bob")
     world.run(1)
     group = world.scheduler.groups.open["b.0"]
