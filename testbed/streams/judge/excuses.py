@@ -35,7 +35,9 @@ class Excuse(Enum):
         "a removed member's broadcast is unconfirmed, since no strong set has ranked its stream"
     )
     OUTRUN = "a broadcast is unconfirmed, since a share has followed it"
-    LONE_ALARM_IS_REPLAYED = "an alarm is `replayed`, whose origin had lost its folder and met nobody since"
+    LONE_ALARM_IS_REPLAYED = (
+        "an alarm is `replayed`, as nobody in its emptied origin's quorum had met the reader"
+    )
     LIAR_REPEATS = "a liar's broadcast is a delivery twice, with too few holders in reach"
 
     # Waits and refusals that cost only time.

@@ -88,9 +88,11 @@ def _identity(event):
     return event.id or (event.origin, event.version, event.last)
 
 
-def _was_sent_alone(record, call):
-    """Whether it is an alarm from a lost folder's successor, which is a quorum and so has asked nobody."""
-    is_alone = record.certificates[call.epoch or record.newest.number].faults.is_quorum([call.run.label])
+def _was_sent_alone(record, call, rested, met):
+    """Whether it is an alarm from a lost folder's successor, in whose quorum nobody has met the reader."""
+    faults = record.certificates[call.epoch or record.newest.number].faults
+    knowing = {run.label for run in met if not record.has_forgotten_since(run.label, rested)}
+    is_alone = faults.is_quorum(faults.roster - knowing | {call.run.label})
     has_rested = any(call.run in runs for at, runs in record.rests if at <= call.at)
     return call.is_alarm and is_alone and record.has_forgotten(call.name) and not has_rested
 
@@ -107,7 +109,7 @@ def _judge_labels(record, events, opened):
             need(
                 not has_met
                 or record.excuse(Excuse.STOLEN, call.run.label in record.liars)
-                or record.excuse(Excuse.LONE_ALARM_IS_REPLAYED, _was_sent_alone(record, call))
+                or record.excuse(Excuse.LONE_ALARM_IS_REPLAYED, _was_sent_alone(record, call, at, runs))
                 or record.excuse(
                     Excuse.REPLAYED_BESIDE_A_COPY, any(map(record.runs_twice, (call.run, event.run)))
                 ),
