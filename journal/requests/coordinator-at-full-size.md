@@ -43,8 +43,9 @@ No function had over a fifth of the profile. The largest share was the polls: re
 
 - With the young searches gone, I lowered the limit for a full search of garbage. That limit fell as requests ended, while the process kept its memory. So a full search ran near the end of a study, held the interpreter's lock and cost the lead. That fits one takeover with stand-ins and one on real machines. The limit now never falls.
 - I took the standby's memory for TLS buffers. Measured alone, one end of a connection takes 45 KB.
+- Closed requests left before the new ones of their page had joined. A request that took another's place thus lost that one's finds, which a test of fleets showed.
 - The pause after a long plan had never held: any poll with news brought the next plan forward.
 
 ## What stands in the way
 
-The profile is flat. About 40% is polls, which are two for each job, and a third is planning. Halving either takes fewer jobs for each request, or another language. The replicas' loops now saturate first, at about 8 ms a request on one machine. At that point a single question takes 2.4 to 6.8 s on real workers, against 1.3 to 5.7 s alone.
+The profile is flat. About 40% is polls, which are two for each job, and a third is planning. Halving either takes fewer jobs for each request, or another language. Once the replicas had become quicker too, the study took 41 s on 504 real workers against a limit of 17, at ab7e4494. The coordinator is then the first to saturate again, at 8.9 ms a request, and workers idle for it 39% of the time. With workers to spare it cuts smaller tasks, 10,023 where there were 5,620. Cutting fewer for batches while its loop is busy is the next thing to try, and tasks queued ahead would now be worth measuring.
