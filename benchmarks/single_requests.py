@@ -5,6 +5,7 @@ python -m benchmarks.single_requests NUMBER...
 Every request starts its own cluster on an empty ledger, and its time includes that. Every plan is proved
 again. The columns add up to the wait. `search`, `prove` and `save` follow the chain of jobs that ended last,
 and `idle` is the part of that time in which no job of the chain ran. `busy` is the workers' mean load.
+A live run counts as `exit` if the cluster stops before its end is logged.
 """
 
 import json
