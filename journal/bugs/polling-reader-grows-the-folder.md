@@ -10,4 +10,4 @@ Rank 3. Found by the testing of the controllers' programs.
 
 **Fix.** Readers that would get the same events share a series. One that leaves new events unfinished still needs its own, of about 70 bytes, because those events must come as `replayed`. Raising the doubt of the name's last series was the alternative, but it would turn a `delivery` into `replayed` for a program that has kept a position from it.
 
-**Test.** `test_a_reader_that_polls_adds_nothing_to_the_folder` in tests/controller/log/test_new_readers.py.
+**Test.** `test_a_reader_that_polls_adds_nothing_to_the_folder` in tests/controller/log/test_new_readers.py. What remains is the expected failure `test_a_reader_that_leaves_new_events_unfinished_at_every_visit_adds_no_series_for_each` beside it.

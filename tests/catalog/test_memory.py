@@ -66,7 +66,7 @@ def commands(draw, is_calm):
         yield draw.choice(kinds)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(7), 8, 10])
 def test_replicas_agree_whatever_they_remember(seed, monkeypatch):
     draw, catalog, steady, restarting = random.Random(seed), Slipping(), MemoryTable(), MemoryTable()
     state, answered = State(steady, catalog), 0

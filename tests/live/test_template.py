@@ -6,6 +6,7 @@ import socket
 import time
 from collections import Counter
 from contextlib import nullcontext, suppress
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -21,7 +22,7 @@ from rbfoundry.live.report import KEPT_RUNS
 from rbfoundry.live.runner import Job, run_alone
 from rbfoundry.system import template
 from rbfoundry.system.processes import fork
-from rbfoundry.worker import jobs
+from rbfoundry.worker import jobs, pace
 from rbfoundry.worker.offload import Offload, Unable
 from testbed.known import source
 
@@ -159,18 +160,47 @@ async def test_a_paused_template_holds_a_worker_up_only_so_long(tmp_path, proces
     assert await ask(tmp_path / "run") is None
 
 
+class FromTheRunnersStart(pace.Pace):
+    """A busy machine may take longer to reach the runner than the test's short patience."""
+
+    def read(self):
+        return super().read() if self._children else (0.0, 0.0)
+
+
 async def test_a_worker_gives_up_a_run_whose_node_stays_paused(tmp_path, process, monkeypatch):
     """It ends the run's processes, and gives the next try longer."""
-    monkeypatch.setattr(jobs, "STILL_SECONDS", 0.1)
+    monkeypatch.setattr(jobs, "STILL_SECONDS", 0.05)
+    pace.adopt(FromTheRunnersStart())
     assert await ask(tmp_path / "first") == "confirmed"
     paused, *_ = nodes = nodes_of(process)
     paused.suspend()
     job = LiveJob("live/key", "key", Problem.of_size(5, ["byzantine:1"]), (RunText("text", "key"),))
-    session = Mock(overruns=Counter(), texts=AsyncMock(return_value={"text": source("bracha")}))
-    with pytest.raises(Unable, match="stood still"):
+    session = Mock(overruns=Counter(key=1), texts=AsyncMock(return_value={"text": source("bracha")}))
+    with pytest.raises(Unable, match=r"stood still for 0\.1 s"):
         await jobs._run_live(job, 0, session, Offload(), tmp_path)
-    assert session.overruns == {"key": 1}
+    assert session.overruns == {"key": 2}
     assert (await asyncio.to_thread(psutil.wait_procs, nodes, timeout=30))[1] == []
+
+
+@pytest.mark.parametrize("computes", [True, False])
+async def test_a_long_run_is_given_up_only_if_its_runner_gets_no_cpu_time(tmp_path, monkeypatch, computes):
+    async def run(request, nice, watching):
+        with watching(os.getpid()):
+            while clock.now < 10 * jobs.STILL_SECONDS:
+                await asyncio.sleep(0)
+                clock.now += 0.1
+        return msgspec.msgpack.encode({"outcome": "unfinished", "seconds": 0, "reason": "it ran to its end"})
+
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(pace, "time", clock)
+    monkeypatch.setattr(pace, "QUIET_SECONDS", 0)
+    monkeypatch.setattr(pace, "_cpu_seconds", lambda _: clock.now * computes)
+    monkeypatch.setattr(template, "ask", run)
+    pace.adopt(pace.Pace())
+    job = LiveJob("live/key", "key", Problem.of_size(5, ["byzantine:1"]), (RunText("text", "key"),))
+    session = Mock(overruns=Counter(), texts=AsyncMock(return_value={"text": ""}))
+    with pytest.raises(Unable, match="ran to its end" if computes else "stood still"):
+        await jobs._run_live(job, 0, session, Offload(), tmp_path)
 
 
 async def test_another_users_process_is_not_taken_for_the_template(tmp_path, process, monkeypatch):

@@ -50,6 +50,12 @@ def test_a_check_goes_on_after_all_its_processes_are_killed(tmp_path, alone, is_
     with Hosts(tmp_path, 2, TIMING) as hosts:
         assert totals(uvloop.run(main(hosts)).accounts) == totals(alone.accounts)
         assert is_damaged or hosts.expanded < 1.2 * alone.states
+    assert hosts.files()  # They are kept until the verdict is saved, and the coordinator says so.
+    for folder in (tmp_path / "shards").iterdir():
+        host = ShardHost(Mock(), folder=folder)
+        for subject in host.checkpoints:
+            host.erase(subject)
+    assert not hosts.files()
 
 
 def test_a_folder_keeps_to_its_limit_at_the_cost_of_other_checks(tmp_path):

@@ -5,6 +5,7 @@ import pytest
 from rbfoundry.controller.events import Missed
 from rbfoundry.core.errors import InputError
 from tests.controller.log.bench import Bench
+from tests.open_bugs import expect, open_bug
 
 
 def test_one_first_start_refuses_the_positions_of_another():
@@ -48,6 +49,17 @@ def test_a_reader_that_polls_adds_nothing_to_the_folder(finishes):
         if finishes:
             bench.readers.handled(events[-1].position, "poller")
     assert bench.readers.positions.writes == 1
+
+
+@open_bug("polling-reader-grows-the-folder")
+def test_a_reader_that_leaves_new_events_unfinished_at_every_visit_adds_no_series_for_each():
+    bench = Bench(first_start=True)
+    bench.restart()
+    for slot in range(30):
+        bench.deliver(slot)
+        assert len(bench.read(bench.readers.open(None, name="poller"))) == slot + 1
+    series = len(list(bench.store.scan(b"Ls")))
+    expect(series < 5, f"30 visits have left {series} series of positions in the folder")
 
 
 def test_a_names_positions_rise_after_it_has_left_an_event_unfinished():

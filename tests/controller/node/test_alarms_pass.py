@@ -124,9 +124,7 @@ async def test_an_alarm_passes_what_closed_connections_have_left_waiting(tmp_pat
         node = await restart_beside_an_absent_peer(rig)
         async with socket_of(node) as path:
             for _ in range(5):
-                _, writer = await write_on_a_new_connection(path, messages.Send("x" * 1000))
-                writer.close()
-                await writer.wait_closed()
+                connect(Mock(socket=path), {"request": "send", "text": "x" * 1000}).close()
+            await until(lambda: any("have left were refused" in alarm for alarm in rig.alarms["a"]))
             await asyncio.to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).send, b"alarm", urgent=True)
             await until(lambda: rig.payloads("b") == [b"alarm"])
-            await until(lambda: any("have left were refused" in alarm for alarm in rig.alarms["a"]))

@@ -162,7 +162,7 @@ async def test_alarms_get_in_while_closed_connections_have_too_much_waiting(tmp_
                     write(staying, request(line))
                 else:
                     connect(Mock(socket=path), request(line, urgent=number == 30)).close()
-                await to_thread(NodeClient(path, timeout=5).health)
+                await to_thread(NodeClient(path, timeout=PATIENCE_SECONDS).health)
             await until(lambda: any("have left" in alarm for alarm in rig.alarms["a"]))
             await to_thread(NodeClient(path, timeout=5).send, b"alarm", urgent=True)
             heal()

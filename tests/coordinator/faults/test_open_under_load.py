@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from unittest.mock import DEFAULT, AsyncMock, Mock, patch
 
 from rbfoundry.catalog import commands as c
-from rbfoundry.coordinator import process, timing
+from rbfoundry.coordinator import process, slices, timing
 from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.serving import service
 from rbfoundry.system import timeouts
@@ -20,6 +20,8 @@ from tests.open_bugs import expect, open_bug
 
 
 async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypatch):
+    """Only the scheduler's steps move the clock, so a busy machine cannot use up the limit."""
+
     async def query(message, **_):
         await asyncio.sleep(0)
         return bench.ask(message)
@@ -28,11 +30,17 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
         return Mock(lost=False)
 
     def never_ending_page(*_):
+        nonlocal now
         is_behind.set()
         while True:
+            now += 0.001
             yield
 
-    bench, is_behind = Bench(), asyncio.Event()
+    bench, is_behind, loop = Bench(), asyncio.Event(), asyncio.get_running_loop()
+    now = time.monotonic()
+    clock = SimpleNamespace(**dict.fromkeys(("monotonic", "thread_time", "perf_counter"), lambda: now))
+    for module in process, service, slices:
+        monkeypatch.setattr(module, "time", clock)
     with patch.multiple(process, Credentials=DEFAULT, CatalogClient=DEFAULT):
         coordinator = process.Coordinator(1, SimpleNamespace(credentials=None, coordinators=()))
     with patch.multiple(service, Tokens=DEFAULT, CatalogClient=DEFAULT):
@@ -40,14 +48,19 @@ async def test_a_token_is_tested_while_the_scheduler_takes_in_a_backlog(monkeypa
     coordinator.catalog.query, coordinator.catalog.ledger.health = query, healthy
     coordinator.scheduler = Scheduler(bench.epoch, time.monotonic())
     monkeypatch.setattr(Scheduler, "update", never_ending_page)
-    monkeypatch.setattr(timeouts, "LEDGER_CALL", 60)
-    monkeypatch.setattr(service, "REVOCATION_SECONDS", 0)  # Only a read that begins after the call will do.
-    following = asyncio.gather(coordinator._follow(), coordinator._follow_revocations())
-    try:
-        await asyncio.wait_for(is_behind.wait(), 60)
-        await served.catch_up()
-    finally:
-        following.cancel()
+    monkeypatch.setattr(timeouts, "LEDGER_CALL", 0.2)
+    with patch.object(loop, "time", clock.monotonic):
+        following = asyncio.gather(coordinator._follow(), coordinator._follow_revocations())
+        try:
+            await is_behind.wait()
+            until = now + 10 * service.REVOCATION_SECONDS
+            while (called := now) < until:
+                await served.catch_up()
+                assert coordinator.read_at >= called - service.REVOCATION_SECONDS
+                await asyncio.sleep(0)
+        finally:
+            following.cancel()
+            await asyncio.gather(following, return_exceptions=True)
 
 
 async def test_a_task_does_not_stand_still_while_its_read_waits_at_a_ledger_that_answers(monkeypatch):

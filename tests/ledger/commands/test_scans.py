@@ -4,6 +4,7 @@ import asyncio
 import signal
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -41,9 +42,13 @@ async def test_equal_scans_share_one_answer_from_a_follower(rig, client):
     await write(client, {b"key": b"value"})
     scans, followers = Scans(client), asyncio.Queue()
     spy(client, followers.put)
+    client.query = AsyncMock(wraps=client.query)
     while followers.empty():  # On a busy machine, the leader may seem to be the only one that works.
+        client.query.reset_mock()
         assert await asyncio.gather(*(scan(scans, b"key") for _ in range(200))) == [b"value"] * 200
-    assert followers.qsize() < len(ALL) and followers.get_nowait() != client.leader
+        assert client.query.call_count == 1
+    answered = [followers.get_nowait() for _ in range(followers.qsize())]
+    assert len(set(answered)) == len(answered) and client.leader not in answered  # A slow one gets a rival.
 
 
 @trial
@@ -61,6 +66,22 @@ async def test_a_scan_does_not_share_an_answer_that_is_older_than_its_call(rig, 
     while not later:
         assert await scan(scans, b"key") is None
     assert await later[0] == b"value"
+
+
+@trial
+async def test_engineers_take_turns_when_more_read_than_can_be_served_at_once(rig, client, monkeypatch):
+    monkeypatch.setattr("rbfoundry.net.scans.AT_ONCE", 1)
+    await start_settled(rig, client, *ALL)
+    scans, served = Scans(client), []
+
+    async def read_as(engineer: str, key: int) -> None:
+        READER.set(engineer)
+        await scan(scans, b"%d" % key)
+        served.append(engineer)
+
+    flood = [read_as("flood", key) for key in range(50)]
+    await asyncio.gather(*flood, read_as("ada", 99), read_as("sharer", 49), read_as("ada", 98))
+    assert served[:7] == ["flood", "ada", "flood", "sharer", "flood", "ada", "flood"]
 
 
 def round_trips(reads: list[tuple[str, int]]) -> list[list[int]]:

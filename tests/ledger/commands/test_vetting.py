@@ -15,6 +15,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from rbfoundry.ledger.lanes import Lane
 from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.transport import Peer, Unreachable
@@ -156,7 +157,8 @@ def test_a_follower_shares_its_backlog_with_the_leaders_processes_which_may_fail
                 request if leader_is == "well" else replace(request, code="other")
             )
 
-        follower = Vetters(Measuring(), lambda: Mock(call=serve))
+        channel = Mock(call=AsyncMock(side_effect=serve))
+        follower = Vetters(Measuring(), lambda: channel)
         commands = [bytes(size) for size in range(30)] + [b"bad"] * 3
         outcomes = await asyncio.gather(
             *(follower.vet(one, lambda: True, is_urgent=False) for one in commands)
@@ -165,8 +167,43 @@ def test_a_follower_shares_its_backlog_with_the_leaders_processes_which_may_fail
         assert [outcome.rejection for outcome in outcomes[30:]] == ["it is bad"] * 3
         sizes, processes = zip(*(map(int, outcome.answer.split()) for outcome in outcomes[:30]), strict=True)
         assert sizes == tuple(range(30)) and len(set(processes)) == 1 + (leader_is == "well")
+        assert os.getpid() not in processes and channel.call.called
 
     uvloop.run(main())
+
+
+def test_a_followers_backlog_leaves_the_leader_a_process_for_urgent_commands(monkeypatch):
+    async def in_a_process(_, work):
+        if b"backlog" in work.args[-1]:
+            await released.wait()
+        return work()
+
+    async def main():
+        with closing(Vetters(Measuring(), lambda: None)) as leader:
+            request = wire.VetAll([b"backlog"] * 50, vetters.code_digest())
+            backlog = asyncio.create_task(leader.for_follower(request))
+            await asyncio.sleep(0)
+            urgent = asyncio.create_task(leader.vet(bytes(777), lambda: True, is_urgent=True))
+            for _ in range(20):
+                await asyncio.sleep(0)
+            assert urgent.done() and urgent.result().answer.startswith(b"777 ") and not backlog.done()
+            released.set()
+            assert len(await backlog) == 50
+
+    released = asyncio.Event()
+    monkeypatch.setattr(vetters, "usable_cores", lambda: 1)
+    monkeypatch.setattr(Vetters, "_in_a_process", in_a_process)
+    uvloop.run(main())
+
+
+@pytest.mark.parametrize(
+    ("mode", "lane"), [({}, Lane.SINGLE), ({"yields": True}, Lane.BATCH), ({"bulk": True}, Lane.BULK)]
+)
+def test_a_command_waits_for_the_log_in_the_lane_that_its_caller_asked_for(mode, lane):
+    leader = leading(None)
+    leader.save = AsyncMock(return_value=Outcome())
+    uvloop.run(Intake(Measuring()).submit(leader, wire.Submit(b"", 0, 0, b"", **mode), "worker"))
+    assert leader.save.call_args.args[1] is lane
 
 
 def test_a_process_that_starts_with_other_code_than_its_replica_has_vets_nothing(monkeypatch):
