@@ -135,7 +135,8 @@ def test_a_worker_stays_stalled_after_its_job_has_gone_until_the_ledger_answers(
         ledger = SimpleNamespace(followers=SimpleNamespace(reach=healed.wait))
         session = Session(None, SimpleNamespace(query=lambda _: healed.wait(), ledger=ledger), Counter())
         asking = asyncio.create_task(session.query(c.GetCheck("k")))
-        await asyncio.sleep(0.01)
+        for _ in range(10):  # Turns, since one sleep may end before the call's own timer has run.
+            await asyncio.sleep(0.001)
         assert session.is_stalled
         asking.cancel()
         await asyncio.sleep(0.01)

@@ -11,6 +11,7 @@ WITNESS_SECONDS = 3  # that a start may wait before it leaves its first whole re
 def judge(record):
     for reading in record.readings:
         _judge_repeats(record, reading)
+        _judge_rise(reading)
         last = None
         for session in reading.sessions:
             _judge_session(session, last)
@@ -43,6 +44,19 @@ def _judge_repeats(record, reading):
             is_believed = is_a_liars and not _all_knew_of(record, event)
             need(record.excuse(Excuse.LIAR_REPEATS, is_believed), "replayed", text)
         seen.add(event.id)
+
+
+def _judge_rise(reading):
+    """A folder's next event lies above all positions that it has given, even if the reader brings none."""
+    seen, highest = set(), {}
+    for session in reading.sessions:
+        folder, who = session.run.folder, session.run.label
+        for event in session.events:
+            top, known = highest.get(folder, 0), (folder, _identity(event))
+            is_right = event.position > top or event.origin is None or known in seen
+            need(is_right, "positions", f"a reader of {who} falls from {top} to {event.position}")
+            highest[folder] = max(top, event.position)
+            seen.add(known)
 
 
 def _all_knew_of(record, event):
