@@ -46,6 +46,9 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [What one group costs the parts that there is only one of](requests/serial-costs.md)
 - [The scheduler's finer rules, and their reasons](requests/scheduler-rules.md)
 - [Why a fleet's writes queued, and everybody behind them](requests/write-queue.md)
+- [The coordinator under 4,000 requests and 500 workers](requests/coordinator-at-full-size.md)
+- [What a request costs the state machine](requests/state-machine-costs.md)
+- [What each request pays for, besides its search](requests/what-each-request-pays.md)
 - [One pipeline for sizes and networks](requests/one-pipeline.md)
 - [Handing out whole groups as tasks](requests/whole-groups.md)
 - [When and where a winner is run](requests/winners-live-run.md)
@@ -131,6 +134,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 
 ## Ledger
 
+- [Followers serve the workers, and the leader logs groups](ledger/followers-serve-workers.md)
 - [Nothing that the ledger does grows with what it holds](ledger/bounded-replies.md)
 - [A year of verdicts: files, memory and copies](ledger/a-year-of-verdicts.md)
 - [The bytes of a verdict](ledger/bytes-of-a-verdict.md)
@@ -198,6 +202,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [The speed of the machine with streams, and large bodies on slow links](controller/streams-speed.md)
 - [Trusting no start](controller/trusting-no-start.md)
 - [Telling a new command from a replayed one](controller/new-or-replayed.md)
+- [Receipts for commands](controller/receipts.md)
 - [An image votes twice](controller/images-vote-twice.md)
 - [What a peer's word may cost, and when a member skips](controller/bare-words.md)
 - [Handing on after a forced closing](controller/salvaging.md)
