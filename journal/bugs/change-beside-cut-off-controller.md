@@ -11,3 +11,5 @@ Rank 2. Found by the independent test of the operator's tools of 0.9.0, on real 
 **Fix.** A controller is absent if it is silent, or if its own report shows no quorum of its peers. Every guard uses that one set. Accusations still count for nothing, since a Byzantine member could otherwise block its own replacement.
 
 **Test.** The `cut_off` cases in tests/fleet/rollout/test_guards.py.
+
+**The second testing** found the same with one link down between two running controllers. One of its ends now counts as a fault, if both say so, and a change is blocked if an end needs the other for a strong set. Tests: the two with `link_that_is_down` in their names.

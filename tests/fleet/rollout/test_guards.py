@@ -33,7 +33,7 @@ class Controllers:
 
     def __init__(self, folder):
         self.folder, self.epoch, self.dead, self.has_closed = folder, 1, (), True
-        self.recovering = self.cut_off = ()
+        self.recovering = self.cut_off = self.cut_link = ()
 
     def survey(self, group):
         survey, home = Survey(group), self.folder / f"north/epoch-{self.epoch}"
@@ -45,6 +45,8 @@ class Controllers:
             for name in running.names:
                 if name in self.dead or (name in self.cut_off) != (own.member in self.cut_off):
                     states[name] = "unreachable"
+            if own.member in self.cut_link:
+                states |= {name: "unreachable" for name in self.cut_link if name != own.member}
             report = Report(self.epoch, self.epoch, states, [], drained=drained)
             answer = Answer(key=own.public, newest=self.epoch, certificates=running.signed, report=report)
             survey.take(own.member, Answer("is silent") if own.member in self.dead else answer)
@@ -111,6 +113,22 @@ def test_a_dead_controller_bars_only_the_changes_that_would_leave_too_many_fault
     assert "n5, n6 would count as faults" in roll(six, "bracha")["North"][2]
     assert roll(FIVE, "bracha", renew=["North"])["North"][0] == "changed"
     assert roll([*FIVE[:4], six[5]], "bracha", gone=[("North", "n5")])["North"][0] == "changed"
+
+
+def test_a_link_that_is_down_counts_as_a_fault_of_one_of_its_ends(roll, north):
+    north.cut_link = ["n4", "n5"]
+    assert "n1 would stop while epoch 1 also lacks n4" in new_key(roll, "n1")[2]
+    assert roll(FIVE, "bracha", renew=["North"], is_reported=False)["North"][0] == "changed"
+    north.epoch = 2
+    assert new_key(roll, "n5")[0] == "changed"
+
+
+def test_no_change_stops_the_ends_of_a_link_that_is_down(roll, tmp_path):
+    roll(THREE)
+    roll.ask = (north := Controllers(tmp_path / "out")).ask
+    north.cut_link = ["n2", "n3"]
+    assert "n2 cannot reach n3" in roll(THREE, renew=["North"])["North"][2]
+    assert roll([*THREE[:2], THREE[2].replace("1.3", "1.9")])["North"][0] == "changed"
 
 
 def test_a_recovering_controller_counts_against_adding_another(roll, tmp_path):

@@ -14,7 +14,7 @@ Options = tuple[tuple[str, str, str], ...]
 
 _NAME = "(?:--)?(urgent|expire|metrics-token|metrics|prefix)"
 _OPTION = re.compile(rf"{_NAME} (\S.*)")
-_LIST = re.compile(rf",\s|[\s,|/&+]{_NAME}[ =]")
+_LIST = re.compile(rf",\s|[\s,|/&+]{_NAME}[ =]|=[\d.]+[\s,|/&+].*=", re.IGNORECASE)
 """A value that holds this is a list that was parted by something other than semicolons."""
 _EXPECTED = (
     '"urgent ALARM; expire PULSE=5; prefix set:; metrics HOST:PORT; metrics-token FILE", or "-" for none'

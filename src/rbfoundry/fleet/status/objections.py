@@ -1,6 +1,7 @@
 """Asks a group's controllers, before it gets a further epoch, whether anything speaks against that."""
 
 from collections.abc import Callable, Mapping, Sequence
+from itertools import permutations
 from typing import NamedTuple
 
 from rbfoundry.controller.certificates.certificate import Chain
@@ -34,6 +35,7 @@ class Heard(NamedTuple):
     absent: tuple[str, ...] = ()  # those that have shown no key, or that by their own word reach no quorum
     unwell: tuple[str, ...] = ()  # those that are not up by their own word, since a liar may accuse any
     files: Mapping[str, int] = {}  # the epoch of the files that each has last read, if it says
+    cuts: tuple[tuple[str, str], ...] = ()  # in both orders, two that each say the other is out of reach
 
 
 Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
@@ -60,6 +62,7 @@ def _heard(survey: Survey) -> Heard:
     reports = {name: answer.report for name, answer in answers.items() if answer.report}
     absent = [name for name, one in answers.items() if not one.key or _is_cut_off(one.report, survey.chain)]
     unwell = [name for name, report in reports.items() if report.members.get(name) != "up"]
+    lost = {(a, b) for a, b in permutations(reports, 2) if reports[a].members.get(b) in _OUT_OF_REACH}
     return Heard(
         *texts,
         tuple(epochs),
@@ -69,6 +72,7 @@ def _heard(survey: Survey) -> Heard:
         tuple(absent),
         tuple(unwell),
         {name: report.files_epoch for name, report in reports.items()},
+        tuple(sorted(pair for pair in lost if pair[::-1] in lost)),
     )
 
 
@@ -149,13 +153,17 @@ def against_next(
 def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: int) -> str:
     """A running controller stops once its key is written off, so its group must have a fault left.
 
-    One that is recovering counts as a fault, and may still be needed for a quorum.
+    One that is recovering counts as a fault, and may still be needed for a quorum. So does one end of a
+    link that is down.
     """
     idle, gone = {*heard.absent, *heard.outdated}, coming.certificate.gone
     down = {*idle, *heard.unwell}
     stopped = [one.name for one in before.certificate.members if one.key in gone and one.name not in idle]
     for epoch in reversed(before.chain.after(first_open - 1)) if stopped else ():
         faults = faults_in(epoch, coming.chain, down)
+        for ends in heard.cuts:
+            if set(ends) <= set(epoch.names) - set(faults):
+                faults.append(ends[0])
         if (others := [name for name in faults if name not in stopped]) and not may_be_away(epoch, faults):
             return (
                 f"{', '.join(stopped)} would stop while epoch {epoch.number} also lacks {', '.join(others)}, "
@@ -172,18 +180,28 @@ def _against_waiting(heard: Heard, coming: Group, before: Group, first_open: int
     """
     old, new = before.certificate, coming.certificate
     kept = {(member.key, member.address) for member in new.members} if new.archive == old.archive else set()
-    dead = [
-        each.name for each in old.members if each.name in heard.absent and (each.key, each.address) in kept
-    ]
-    if not dead:
-        return ""
+    staying = [each.name for each in old.members if (each.key, each.address) in kept]
+    dead = [name for name in staying if name in heard.absent]
     names = ", ".join(dead)
     remedy = f"Repair or replace {names} first or in this change, {_OR_OFFLINE}"
-    for epoch in coming.chain.after(first_open - 1):
-        if not Epoch(epoch).is_strong(mask(at for at, name in enumerate(epoch.names) if name not in dead)):
+
+    def would_wait(*without: str) -> bool:
+        return not all(
+            Epoch(epoch).is_strong(mask(at for at, name in enumerate(epoch.names) if name not in without))
+            for epoch in coming.chain.after(first_open - 1)
+        )
+
+    if dead and would_wait(*dead):
+        return f"without {names}, it would send only alarms after any change, and confirm nothing. {remedy}"
+    for name in (name for name in staying if name not in dead):
+        lost = [other for one, other in heard.cuts if one == name and other in staying]
+        if lost and would_wait(*dead, *lost):
             return (
-                f"without {names}, it would send only alarms after any change, and confirm nothing. {remedy}"
+                f"{name} cannot reach {', '.join(lost)}, so it would send only alarms after any change, and "
+                f"confirm nothing. Repair that link first, {_OR_OFFLINE}"
             )
+    if not dead:
+        return ""
     faults = [name for name in new.names if name in (*heard.absent, *heard.unwell) or name not in old.names]
     if not may_be_away(new, faults):
         return (
