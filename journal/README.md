@@ -15,7 +15,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
 
-[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.9.0 leaves open](open-in-0.9.md) lists unfinished work, leads, and tests that nobody has read a second time. [The list for 0.8.0](open-in-0.8.md) has the goals for speed and size, which are still not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
+[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.10.0 leaves open](open-in-0.10.md) lists unfinished work, leads, and tests that nobody has read a second time. [The list for 0.8.0](open-in-0.8.md) has the goals for speed and size, which are still not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
 
 ## Requests
 
@@ -56,6 +56,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 
 ## Search
 
+- [The tail of single requests](search/tail-of-single-requests.md)
 - [Annealing who hears whom](search/annealing-wirings.md)
 - [A library of proven shapes](search/shapes.md)
 - [Plans under dense fault models](search/committees.md)
@@ -253,6 +254,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 
 ## Testing
 
+- [The second reading of the tests that changed in 0.10](testing/second-reading-of-0.10.md)
 - [The baseline](testing/baseline.md)
 - [Judging the bulk path, access and upgrades](testing/chaos-bulk.md)
 - [Judging the scheduler](testing/chaos-bursts.md)

@@ -7,7 +7,7 @@ Nothing is half switched. [The known issues](../docs/known-issues.md) list the o
 | Work | What remains | Where to read |
 |---|---|---|
 | The controllers' rules | Five known issues break a promise within the fault model. One has a one-line fix, but seven members under `crash:3` would then need all seven to confirm after a start. No sweep of 100,000 seeds has passed on one commit, and the exhaustive model has no Byzantine pair. `controller/` has 15,000 lines, against 9,500 | [The refutations](controller/refuting.md), [the sweeps](controller/streams-sweeps.md) |
-| A fleet on one machine | Everything but the search takes 31 s of the 45 s target, and live runs are half of that. Groups that differ only in names could share a live run | [Its accounts](requests/a-fleet-on-one-machine.md) |
+| A fleet on one machine | Everything but the search takes 31 s of the 45 s target, and live runs are half of that. Release 0.10.0 shares one among groups that differ only in names | [Its accounts](requests/a-fleet-on-one-machine.md) |
 | A fleet on 504 workers | The tail is the serial search and proof of a few groups with a lying vendor beside a crash. The command reads its inventory on one core | [Where the time goes](requests/where-the-time-goes.md) |
 | Requests without a network | They are no quicker than in 0.7.0. A burst is within 1.2 times of its CPU time | [The burst's roofline](requests/burst-roofline.md) |
 | One pipeline | `coordinator/` and `catalog/` have 13,100 lines, against 8,600. Sizes and networks still have their own stopping rules and answers | [What the lines are for](size-of-the-source.md) |

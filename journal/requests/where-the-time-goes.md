@@ -170,3 +170,56 @@ These are three runs each of `benchmarks/mixes.py` on a calm machine of 32 cores
 | A burst of 200 | 3.62, 3.70, 2.45 s | 3.44, 3.51, 2.40 s | 5.92, 5.48, 5.48 s | 5.54, 4.77, 5.08 s |
 
 The slowest nearly all ask for `byzantine:2` and `crash:3` together. The dearest answer of a burst was 10.5, 18.4 and 15.8% over its record, against 9.2, 11.1 and 9.2%.
+
+## Fifty engineers' batches, from 0.9.0 to 0.10.0
+
+`benchmarks.timeline.planners` sends 4,000 requests with 1,100 designs in 50 batches at once. Load A (`--seed 1`) was profiled, and its slowest requests were studied. Load B (`--seed 2`) was held out, though its logs were read once.
+The replicas and coordinators have 4 cores each. Each column is one run, and only the last two ran on the same machines. The limit is the workers' CPU seconds over 504 cores.
+
+| | A, 0.9.0 (cc80bdd0) | A, 12612723 | A, ab7e4494 | A, 0cc9d342 | B, 0cc9d342 |
+|---|---|---|---|---|---|
+| What was new | | Followers serve workers, lanes, cheap reads | Shared live runs, shorter proofs, fewer writes | Tasks are cut without waiting for the sharing of workers | |
+| It took | 96 s | 62 s | 41 s | **49 s** | **45 s** (74 in 0.9.0) |
+| The limit | 23 s | 18 s | 17 s | 17 s | 17 s |
+| Requests saved: half, 90%, all | 4.8, 9.0, 10 | 3.5, 6.5, 8.8 | 5.6, 9.4, 13 | 2.8, 4.3, 5.5 | 2.2, 4.4, 6.1 |
+| Workers end searching | 38, 91, 92 | 42, 51, 57 | 35, 36, 39 | 24, 27, 48 | 26, 28, 41 |
+| Workers end live runs | 37, 44, 96 | 43, 46, 62 | 31, 36, 41 | 24, 27, 49 | 24, 27, 45 |
+| Requests answered | 26, 40, 96 | 29, 43, 62 | 19, 34, 41 | 16, 24, 49 | 16, 24, 45 |
+| Answers received | 34, 45, 96 | 31, 44, 62 | 21, 35, 41 | 20, 25, 49 | 18, 26, 45 |
+| Cores up to the 90%: computing, the kernel included | 71% | 62% | 59% | 84% | 79% |
+| Sending, and on disk | 1%, 20 GiB | 1%, 20 GiB | Under 1%, 7 GiB | 1%, 6 GiB | 1%, 6 GiB |
+| Idle while the coordinator is saturated | 23% | 7% | 39% | 7% | 15% |
+| Idle while a replica is | 4% | 27% | 0 | 4% | 3% |
+| The coordinator's loop, and the leader's, ms a request | 14, 15 | 8.9, 11 | 8.9, 7.1 | 6.5, 7.0 | 6.8, 6.7 |
+| Why the last were last | One proof of 41 s | More search | They waited for the coordinator | More search | More search |
+
+The bystanders' requests count in the workers' CPU seconds. In the first column they went on after the 90%, which is why workers seem to search until the end.
+
+| Then, on the same ledger | 0.9.0 | 12612723 | ab7e4494 | 0cc9d342 |
+|---|---|---|---|---|
+| A burst of 49,000 is saved, and received | 60, 115 s, with a new leader | 16, 43 s | 16, 45 s | **14.5, 33 s** |
+| Other engineers beside it | 19 to 43 s | 6 to 20 s | 5 to 38 s | 4.2 to 8.4 s |
+| Load B, with about 30 fsyncs a second | No end in 200 s, and "no quorum" | 82 s, with a new coordinator | **No end in 170 s.** A second try, with load A, took 44 s | **48 s** |
+| The coordinator's and a replica's most MiB | 1,403, 779 | 639, 455 | | 458, 444 |
+
+Other engineers' ten requests took 1.2 to 5.4 s alone. Beside load B each took at most 0.9 s longer, and at most 1.9 s longer on the aged ledger with slow disks. Beside load A, two of ten took 2.2 and 2.5 s longer.
+Those beside the burst were not timed alone, but the slowest are surely over 2 s longer.
+
+**Faults.** At ab7e4494, the leader, the active coordinator and 48 workers lost power about 20 s into load B, and the first two came back 15 s later. The run took 56 s. All five replicas then lost power, and all 4,000 answers were unchanged.
+
+**Answers.** Load B's prices were 1.000 times 0.9.0's, as a geometric mean, with 27 requests over 5% dearer and 17 over 5% cheaper. The plans of its three finished runs at these last two commits were proved again in 63 slices.
+Of those, 58 passed, and five had not ended when their two minutes were up.
+
+**The run that did not end.** All tasks and live runs were over within 75 s, and no log had a warning, but a reader never got its last answer. The ledger was wiped before anybody asked which request was open, which was a mistake.
+A simulation then found [a hang with the same signs](../bugs/request-misses-the-end-of-its-proof.md), and it is fixed. That it was this one is likely, and not shown.
+
+### Wrong guesses
+
+- The first profile of 0.8.0 blamed saving. By 0.9.0, the followers already validated a batch's plans, and more than half of the run was one request's tail.
+- Moving the workers' calls to the followers did not help the 90% at first. Every replica applies every command, so the followers were saturated in the leader's place, and the stage `wait` rose from 1,700 to 13,900 s. Only fewer commands helped, which shared live runs and shared preparations gave.
+- The quickest run, 41 s, had the slower centre. Its tail happened to be short.
+
+### What stands in the way
+
+The run takes 2.6 to 2.8 times its limit, against a target of 2. **It is all tail now.** 99% are answered by 28 s, which is 1.65 times the limit, and the last five requests take the last 10 s. They are mostly 15 or 16 nodes under a lying vendor beside a crash,
+whose origins are searched in serial rounds while 490 workers are idle. Behind that, the coordinator's loop and each replica's are within a tenth of saturation while the load lasts, at 6 to 7 ms a request, and their profiles are flat.
