@@ -10,6 +10,7 @@
 | Others wait at most 2 s longer than alone | Met in two runs of three, and not beside a burst of 49,000 | The coordinator's loop is saturated while a burst is saved |
 | A single request's p99 of 6 s | 3 of 27 large ones took 7.7 to 8.7 s. A cut beside "three crash, or two are Byzantine" takes over 30 s | [Its accounts](search/tail-of-single-requests.md). A search without a plan restarts whenever another origin gets one, and a wiring of over 512 rules is noticed only when it is written |
 | A fleet of 400 in 20 s | 29 to 35 s | [What each request pays for](requests/what-each-request-pays.md) |
+| The controllers' rate and delay | Since 0.8.0, the rate under `byzantine:2` has fallen by 29%, and the delay under `crash:3,uniform` has doubled | Neither was traced to a change. In the first, the busiest core fell from 0.9 to 0.7, so something waits |
 | A takeover under a backlog | A new coordinator plans nothing for 3 to 11 s while it lists 49,000 open requests | |
 | A study's advice | It takes minutes for a small group whose limit on delay is too tight | |
 
