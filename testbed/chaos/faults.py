@@ -17,7 +17,7 @@ from testbed.chaos.history import HealthCall, Recorder, follow
 from testbed.chaos.processes import NotRecovering
 from testbed.chaos.rig import COORDINATORS, REPLICAS, Rig
 from testbed.chaos.steps import Steps, named_faults
-from testbed.chaos.writers import Writer
+from testbed.chaos.writers import AtTheLeader, Writer
 
 FOLLOWER_FAULTS = ("kill", "pause", "cut off", "cut off one way")
 STORM_FAULTS, STORM_LENGTH = ("kill", "pause", "cut off", "power loss, torn writes"), 8
@@ -37,6 +37,8 @@ class _Faults(Steps):
         super().__init__(rig, calls, log, seed, patience)
         verdicts = samples.Verdicts(Random(f"{seed}/verdicts"), samples.STRIKERS_SIZES)
         self._writer = Writer("striker", rig.catalog, rig.catalog, log, verdicts, 0)
+        direct = AtTheLeader(rig.catalog)
+        self._leaders_writer = Writer("leaders-striker", direct, direct, log, verdicts, 0)
 
     async def kill(self, order: list[str]) -> None:
         await self._stop("kill", order[: self._random.randint(1, 2)])
@@ -55,11 +57,14 @@ class _Faults(Steps):
             await self._outage()
 
     async def cut_minority(self, order: list[str]) -> None:
-        """The leader keeps one follower, and its clients. It soon turns them away, so this is repeated."""
+        """The leader keeps one follower, and its clients. It soon turns them away, so this is repeated.
+
+        The write goes straight to the leader, since three of the four followers could not pass it on.
+        """
         for _ in range(REPEATS):
             await self.recovered()
             order = await self._leader_first()
-            write = await self._aimed_write()
+            write = await self._aimed_write(self._leaders_writer)
             async with self._rig.network.cut(self._struck("cut off", order[:2]), order[2:]):
                 async with self._owed("three connected replicas had not taken a write"):
                     await asyncio.gather(write(), self._outage())
@@ -225,9 +230,9 @@ class _Faults(Steps):
         """A checkpoint begins a new one."""
         return {path for name in REPLICAS for path in self._rig.disks[name].folder.glob("state-*/*.sst")}
 
-    async def _aimed_write(self) -> Callable[[], Awaitable[bool]]:
+    async def _aimed_write(self, writer: Writer | None = None) -> Callable[[], Awaitable[bool]]:
         async with self._owed("no lease had been given"):
-            return await self._writer.aim()
+            return await (writer or self._writer).aim()
 
     async def torn_writes(self, order: list[str]) -> None:
         await self._stop("power loss, torn writes", order)

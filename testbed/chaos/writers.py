@@ -49,6 +49,14 @@ def connect(layout: Layout, role: Role = Role.WORKER) -> CatalogClient:
     return CatalogClient(layout, Credentials(layout.credentials, role))
 
 
+class AtTheLeader(CatalogClient):
+    """Sends a worker's commands to the leader, as a worker does only while no follower serves it."""
+
+    def __init__(self, worker: CatalogClient) -> None:
+        vars(self).update(vars(worker))
+        self._role = Role.OPERATOR  # It chooses the way. The connections are still the worker's.
+
+
 class Writer:
     """`doubtful` are the keys that the final reading may not list, and that must be looked up one by one.
 
