@@ -19,7 +19,7 @@ from rbfoundry.language.resize import resized
 from rbfoundry.proof.prove import prove
 from rbfoundry.system.processes import allow_many_files
 from testbed.records import RECORDS
-from testbed.rollout import exchange, fleet
+from testbed.rollout import confirm_groups, exchange, fleet
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "fleet.csv"
 
@@ -55,6 +55,7 @@ def time_silence(command: str, folder: Path, signing: str) -> None:
             return f"127.0.0.1:{stack.enter_context(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
 
         (folder / "silent.csv").write_text(re.sub(r"\d+(\.\d+){3}", silent, EXAMPLE.read_text()))
+        confirm_groups(EXAMPLE, folder / "silent.mapping.toml")
         dry_run = "silent.csv", "--rollout", "silent", signing, *ledger, "--dry-run", "--save", "change"
         timed("dry run of the copy", *dry_run, runs=1)
         timed("its apply", "apply", "change", *ledger, runs=1)
@@ -64,7 +65,8 @@ def time_silence(command: str, folder: Path, signing: str) -> None:
 
 def time_proposals(command: str, folder: Path, signing: str) -> None:
     timed = partial(time_command, command, folder)
-    ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--rollout", "proposed", signing)
+    confirm_groups(EXAMPLE, mapping := folder / "confirmed.toml")
+    ledger, rollout = ("--data", "ledger"), (EXAMPLE, "--mapping", mapping, "--rollout", "proposed", signing)
     for what, orders in (
         ("all groups new", ()),
         ("no change", ()),

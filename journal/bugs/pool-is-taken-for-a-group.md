@@ -1,6 +1,6 @@
 # A script that applies its own proposal signs for a pool of retired units
 
-Status: fixed for names that speak of a pool, and open for others
+Status: fixed
 
 Rank 1. Found by a review of the manual's limits.
 
@@ -8,6 +8,6 @@ Rank 1. Found by a review of the manual's limits.
 
 **Cause.** Until the list of groups is confirmed, nothing asked about any name. A proposal counts as approved by whoever applies it.
 
-**Fix.** A name that speaks of scrap, stores or spares raises a question. A pool that is named like a place has the same bytes as a group, so only a compulsory list could catch it. That would stop every program which proposes and applies as the manual shows, and was not done.
+**Fix.** The first fix raised a question for a name that speaks of scrap, stores or spares, and still does, since a report should not count such a pool either. But a pool that is named like a place has the same bytes as a group. So a proposal now blocks every new group until the list is confirmed, as a direct rollout did already, and `fleet apply` checks the list again. A script that proposes and applies needs one line in the mapping file. Groups that have an epoch, and reports, need none.
 
-**Tests.** `test_a_script_that_applies_its_own_proposal_signs_for_no_pool` in tests/fleet/inventory/test_confirming.py, whose case "Meadow" is expected to fail.
+**Tests.** `test_a_script_that_applies_its_own_proposal_signs_for_no_pool` and `test_a_proposal_is_not_applied_unless_its_new_groups_are_confirmed_then` in tests/fleet/inventory/test_confirming.py.

@@ -105,7 +105,9 @@ def test_the_approvers_page(cluster, page, tmp_path):  # noqa: F811
         write_csv(
             path, [("Group", "Controller", "Failure kind", "Budget", "Endpoint", "Network file"), *rows]
         )
-        (tmp_path / "f.mapping.toml").write_text('names.groups = "any"')
+        (tmp_path / "f.mapping.toml").write_text(
+            f'names.groups = "any"\ngroups.confirmed = "{HOSTILE} | Plain"'
+        )
         cluster.call(
             "fleet", path, "--rollout", tmp_path / "out", "--dry-run", "--offline", "--save", proposal
         )

@@ -3,6 +3,7 @@
 from functools import cache
 from itertools import combinations
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -56,6 +57,20 @@ def test_no_fewer_controllers_will_do(faults, lan):
     design = ring([2, 1, 1], faults, closed=False)
     design = replace(design, network=design.network.replace("delay = 1 ", f"delay = {lan} "), max_delay=25)
     held_against_every_set(design, [Add(site) for site in design.sites for _ in range(2)])
+
+
+def test_no_controllers_are_tried_where_the_links_alone_take_too_long(monkeypatch):
+    design = replace(ring([1] * 5, "crash:1"), max_delay=8)
+    monkeypatch.setattr(purchases, "is_possible", judged := Mock(wraps=is_possible))
+    assert purchases.cheapest(design, purchases.controllers_to_add(design), [()]) == (None, True)
+    assert judged.call_count < 5
+
+
+@pytest.mark.parametrize("limit", [4, 8, 10, 12])
+@pytest.mark.parametrize("faults", ["crash:1", "byzantine:1"])
+def test_no_mixture_of_links_and_controllers_meets_a_tight_limit_for_less(faults, limit):
+    design = replace(ring([2, 1, 1], faults, closed=False), max_delay=limit)
+    held_against_every_set(design, [*purchases.links_to_buy(design), *map(Add, design.sites)])
 
 
 CHAIN = "Alton,Barry,10,5,direct,1,100,exists", "Barry,Colne,10,5,direct,1,100,exists"

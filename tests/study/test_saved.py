@@ -33,3 +33,12 @@ def test_a_row_shows_the_proofs_and_bounds_that_its_request_has_now():
     again = [replace(one, optimal=False, proof=replace(one.proof, checker_build="A")) for one in row.plans]
     shown = rows_of(group, {row.request: standing_of(again)})
     assert next(one for one in shown if one.variant == row.variant).plans == tuple(again)
+
+
+def test_origins_that_share_a_key_and_a_price_each_keep_their_own_mark():
+    stored = rows_of(StudyGroup(0, FINAL, zstandard.compress((STORED / "rows.json").read_bytes())), None)
+    row = next(row for row in stored if row.plans)
+    plans = replace(row.plans[0], optimal=True), replace(row.plans[0], origin="other", optimal=False)
+    group = StudyGroup(0, FINAL, zstandard.compress(json.encode([replace(row, plans=plans)])))
+    for order in (plans, plans[::-1]):
+        assert rows_of(group, {row.request: standing_of(order)})[0].plans == plans

@@ -155,6 +155,10 @@ def counted(book, *_):
     book.add_worksheet("Count").write_formula("A1", "=COUNTA(Controllers!$B$2:$B$5)", None, 4)
 
 
+def partly_counted(book, *_):
+    book.add_worksheet("Count").write_formula("A1", "=COUNTA(Controllers!$B$3:$B$5)", None, 3)
+
+
 def totalled(_, controllers, __):
     titles = [{"header": one, "total_string": "Total" * (one == "Group")} for one in CONTROLLERS[0]]
     controllers.add_table("A1:D6", {"columns": titles, "total_row": True})
@@ -172,6 +176,7 @@ def narrow_filter(_, controllers, __):
         (policy, BUY, "row 2, column D holds a formula, whose result the edit may change"),
         (numbered, ADD, "column E holds a formula, which a new row needs too"),
         (counted, ADD, "would leave out the new row 6"),
+        (partly_counted, ADD, "would leave out the new row 6"),
         (totalled, ADD, "row 7 would stand outside the sheet's table"),
         (narrow_filter, "within 30 ms", "column E would stand outside the sheet's filter"),
         (lambda _, __, links: links.protect(), BUY, "is protected"),
@@ -280,3 +285,19 @@ def test_a_new_controller_gets_no_options_of_its_neighbour_and_loses_no_address(
         accepting(path, North=f"{ADD} with address 10.0.0.9")
     assert "Give RTU-5 its options there before a rollout." in accepting(path, North=ADD)
     assert rows(path, "Controllers")[-1] == ("North", "RTU-5", "Alton", "1 crash", None)
+
+
+@pytest.mark.parametrize(("unread", "is_refused"), [("South", True), ("North", False)])
+def test_a_link_of_a_group_on_an_ignored_sheet_is_not_changed(tmp_path, unread, is_refused):
+    """An old copy of the accepted group's own rows is no other group."""
+
+    def decorate(book, *_):
+        sheet = book.add_worksheet("Other")
+        sheet.write_row(0, 0, CONTROLLERS[0])
+        for at, (_, name, *rest) in enumerate(CONTROLLERS[1:], 1):
+            sheet.write_row(at, 0, (unread, f"{name}0", *rest))
+
+    path = workbook(tmp_path, decorate, 'sheet."Other" = "ignore"')
+    if is_refused:
+        assert_refused(path, 'it would change South on the sheet "Other" too', North=BUY)
+    assert accepting(path, North="within 30 ms" if is_refused else BUY)

@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.networks.link_tables import Link
+from rbfoundry.study.designs import variant_of
 from rbfoundry.study.review import costs_in
+from rbfoundry.study.running import Study
 from tests.study.staged import Staged, links_in, study
 from tests.study.workbooks import ring
 
@@ -132,3 +134,8 @@ async def test_links_are_suggested_though_the_search_for_the_cheapest_gives_up(m
     monkeypatch.setattr("rbfoundry.study.purchases.MOST_ROUNDS", 1)
     rows = await study(Staged(lambda _: 0), [ring([1] * 5, "crash:2", closed=False)], "as it is")
     assert any(row.suggested and row.variant.startswith("buy") for row in rows.values())
+
+
+async def test_the_approver_is_told_why_the_next_stronger_faults_are_refused():
+    (row,) = await Study(Staged(lambda _: 0), None).prove([variant_of(ring([1] * 3, "outage:1@vendor"), ())])
+    assert row.verdict == "refused" and "vendor" in costs_in([row])[0].note

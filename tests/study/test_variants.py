@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network
+from rbfoundry.explain.sites import site_map
 from rbfoundry.fleet.inventory.kinds import failure_kind, fault_models
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.fleet.inventory.networks.links import network_text
@@ -248,7 +249,7 @@ def test_rents_that_differ_little_do_not_stall_the_solver():
     offers = [("AB", 3, 2, 1586), ("AC", 7, 1, 886), ("AD", 9, 1, 609), ("BC", 4, 2, 569), ("BD", 8, 1, 1357)]
     links = [Link(tuple(ends), (), 5, delay, 1, Decimal(rent), True) for ends, delay, rent in present]
     text = network_text(
-        {"A": ["a1"], "B": ["b1"], "C": ["c1", "c2"], "D": ["d1", "d2"]}, [one.entry for one in links]
+        {"A": ["a1"], "B": ["b1"], "C": ["c1", "c2"], "D": ["d1", "d2"]}, [one.entry for one in links], {}
     )
     links += [Link(tuple(ends), (), 5, *figures, Decimal(rent)) for ends, *figures, rent in offers]
     links += [Link(("C", "D"), (), 5, 9, 2, Decimal(1207))]
@@ -259,3 +260,26 @@ def test_rents_that_differ_little_do_not_stall_the_solver():
     variants = (variant_of(design, some) for size in range(7) for some in combinations(goods, size))
     rents = [one.rent for one in variants if not one.refused and pruning.is_possible(one.design)]
     assert (chosen and variant_of(design, chosen).rent) == min(rents, default=None)
+
+
+def test_a_variant_keeps_the_names_under_which_its_sites_are_drawn(tmp_path):
+    links = "Évry,Hôtel,10,5,direct,1,1,exists", "Hôtel,Orly,10,5,direct,1,1,exists"
+    path = north(
+        tmp_path, "1 crash", *links, "Évry,Orly,20,10,Hôtel,1,1,exists", North=("1 crash", "Évry Orly")
+    )
+    design = designs(path)["North"]
+    for one in design, variant_of(design, *read_what_if(design, "add a controller at Évry")).design:
+        direct = "protocol direct\non broadcast: send A to all\non A from origin: deliver\n"
+        drawn = site_map(direct, one.question.problem())
+        assert {site.name for site in drawn.sites} == {"Évry", "Orly"}
+        assert [edge.via for edge in drawn.edges] == [["Hôtel"]]
+
+
+@pytest.mark.parametrize(("site", "is_spelled"), [("Северная", True), ("Évry", True), ("Évry;Süd", False)])
+def test_a_variant_is_named_by_the_sheets_spelling_where_that_reads_back(tmp_path, site, is_spelled):
+    links = f"{site},Orly,10,5,direct,1,1,exists", f"{site},Orly,10,4,direct,1,1,could be bought"
+    design = designs(north(tmp_path, "1 crash", *links, North=("1 crash", f"{site} Orly")))["North"]
+    asked = "buy each link", "drop each link", "add a controller at each site"
+    variants = [variant_of(design, changes) for text in asked for changes in read_what_if(design, text)]
+    assert sum(site in one.name for one in variants) == 3 * is_spelled
+    assert all(read_what_if(design, one.name) == [one.changes] for one in variants)

@@ -2,7 +2,6 @@
 
 from unittest.mock import AsyncMock
 
-import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
@@ -100,7 +99,6 @@ def test_the_appendix_lists_a_key_once_with_each_of_its_texts(page):
     expect(shown.locator("#key-k1 pre")).to_have_text(["first", "second"])
 
 
-@pytest.mark.xfail(strict=True, reason="a network file has only a plain form of a site's name")
 def test_a_site_is_drawn_under_the_name_that_the_sheet_gives_it(page):
     members = [("G", "a", "Évry Süd", "1 crash"), ("G", "b", "Ashby", "1 crash")]
     (design,), _ = designs_of(StudyQuestion(workbook=workbook(members, [("Évry Süd", "Ashby", 1, 1)])))

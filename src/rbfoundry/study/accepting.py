@@ -14,7 +14,7 @@ from rbfoundry.fleet.inventory.networks.links import unused_key
 from rbfoundry.fleet.inventory.questions import Key, Question, load_answers, save_questions
 from rbfoundry.fleet.inventory.reader import Group, Inventory, ReadOptions, read_inventory, unfinished_mark
 from rbfoundry.fleet.inventory.reading import OUT
-from rbfoundry.fleet.sheets.grid import UNCALCULATED, fold
+from rbfoundry.fleet.sheets.grid import UNCALCULATED, fold, quoted
 from rbfoundry.fleet.sheets.opening import Contents
 from rbfoundry.study.designs import Design, Variant, rent_of
 from rbfoundry.study.writing.cells import SheetEdit, edited_csv
@@ -46,6 +46,7 @@ def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[De
                     undo.callback(file.unlink)
                 after = read_inventory(path, options, contents=read | drafts)
                 _require_as_proven(before, wanted, after)
+                _require_unread_groups_kept(path, options, before, read, drafts)
                 staged = stack.enter_context(drafted(read, drafts))
                 undo.pop_all()
         except (InputError, OSError) as error:
@@ -88,22 +89,6 @@ def _require_as_proven(before: Inventory, wanted: dict[str, Design], after: Inve
         problems = sorted((file_name(one.ranks[0]), one.digest) for one in design.origins())
         return problems, design.max_delay, design.budget, rent_of(design)
 
-    def asked(group: Group, inventory: Inventory) -> object:
-        """Of a group that cannot be read, no row of links may change."""
-        rows = () if group.network else inventory.link_rows.get(fold(group.name), ())
-        links = [[cell for cell in row.values if cell != "-"] for row in rows]
-        spans = [link for link in group.links if link.exists]  # with those under the routes on offer
-        return (
-            group.n,
-            group.faults,
-            group.network,
-            group.max_delay,
-            group.budget,
-            group.max_steps,
-            links,
-            spans,
-        )
-
     now = {group.name: group for group in after.groups}
     for old in before.groups:
         new = now.pop(name := old.name, None)
@@ -111,10 +96,39 @@ def _require_as_proven(before: Inventory, wanted: dict[str, Design], after: Inve
             raise InputError(f"{name} would be unreadable: {new and new.problem}")
         if name in wanted and facts(Design.of(new, False)) != facts(wanted[name]):
             raise InputError(f"{name} would not read as the variant that was proven")
-        if name not in wanted and asked(new, after) != asked(old, before):
+        if name not in wanted and _asked(new, after) != _asked(old, before):
             raise InputError(f"it would change {name} too: accept the same for that group, in one command")
     for name in now:
         raise InputError(f"{name} would be read as a group")
+
+
+def _require_unread_groups_kept(
+    path: Path, options: ReadOptions, inventory: Inventory, read: Contents, drafts: Contents
+) -> None:
+    """A sheet that is ignored or left out may have groups that use the same links."""
+    own = {fold(group.name) for group in inventory.groups}
+    of_links = {row.table.sheet.name for rows in inventory.link_rows.values() for row in rows}
+    for sheet in inventory.unread:
+        its = replace(options, sheets=(sheet, *(name for name in inventory.sheets if name in of_links)))
+        try:
+            before = read_inventory(path, its, contents=read)
+        except InputError:  # It has no groups.
+            continue
+        after = read_inventory(path, its, contents=read | drafts)
+        now = {group.name: _asked(group, after) for group in after.groups}
+        for old in before.groups:
+            if fold(old.name) not in own and now.get(old.name) != _asked(old, before):
+                raise InputError(
+                    f"it would change {old.name} on the sheet {quoted(sheet)} too, which is not read"
+                )
+
+
+def _asked(group: Group, inventory: Inventory) -> object:
+    """Of a group that cannot be read, no row of links may change."""
+    rows = () if group.network else inventory.link_rows.get(fold(group.name), ())
+    links = [[cell for cell in row.values if cell != "-"] for row in rows]
+    spans = [link for link in group.links if link.exists]  # with those under the routes on offer
+    return group.n, group.faults, group.network, group.max_delay, group.budget, group.max_steps, links, spans
 
 
 def _settle_questions(mapping: Path, before: Inventory, after: Inventory, edits: Edits) -> list[str]:

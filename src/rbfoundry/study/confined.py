@@ -1,9 +1,11 @@
 """Runs a part of a study in another process, under limits on memory and processor time.
 
 The kernel enforces both, so they hold inside a library's native code too. Neither depends on the machine's
-load. How the process ended tells a breach, which is the study's own, from a kill, which says nothing of it.
+load. How the process ended tells a breach, which is the study's own, from a kill or a shortage on the
+machine, which say nothing of it.
 """
 
+import errno
 import resource
 import signal
 from collections.abc import Callable
@@ -17,6 +19,9 @@ from rbfoundry.system.processes import STOP_SIGNALS
 MOST_MIB = 768
 RETRY_SECONDS = 0.5
 INSTEAD = "Send less at a time, or use the study command, which has no such limit"
+
+_NOT_STARTED = 1  # The work's own errors are sent back, so the interpreter failed before it began.
+_SHORTAGES = errno.EMFILE, errno.ENFILE, errno.EAGAIN, errno.ENOBUFS, errno.ENOSPC, errno.EDQUOT, errno.EIO
 
 R = TypeVar("R")
 
@@ -33,7 +38,9 @@ async def run(pool: Pool, work: Callable[[], R], what: str, seconds: float = 0) 
     except MemoryError:
         raise TooLarge(memory) from None
     except PoolFailed as death:
-        if death.status is None or -death.status in (signal.SIGKILL, *STOP_SIGNALS):
+        if death.status is None or death.status == _NOT_STARTED:
+            raise
+        if -death.status in (signal.SIGKILL, signal.SIGBUS, *STOP_SIGNALS):
             raise
         if -death.status == signal.SIGPROF:
             raise TooLarge(
@@ -54,6 +61,11 @@ def _confined(work: Callable[[], R], seconds: float) -> R:
         return work()
     except MemoryError:
         pass  # Its traceback holds on to the memory, and the reply needs some.
+    except (OSError, InputError) as error:
+        for cause in (error, error.__context__, error.__cause__):
+            if isinstance(cause, OSError) and cause.errno in _SHORTAGES:
+                raise PoolFailed(str(cause)) from None
+        raise
     finally:
         signal.setitimer(signal.ITIMER_PROF, 0)
     raise MemoryError

@@ -15,14 +15,16 @@ from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import parse_network, require_unambiguous
 from rbfoundry.core.problem import Problem
+from rbfoundry.explain.site_titles import titles_in
 from rbfoundry.explain.words import listed
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.networks.link_tables import Link
-from rbfoundry.fleet.inventory.networks.links import in_use, is_own, network_text
+from rbfoundry.fleet.inventory.networks.links import in_use, is_own, network_text, site_name
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.study.relinking import Buy, Drop, Entry, Line, lines_of, relinked
 
 AS_IT_IS = "as it is"
+_SEPARATES = re.compile(r"(?i)[;,]|\b(to|via|at|with|from)\b")
 
 
 class Design(Struct, frozen=True, forbid_unknown_fields=True):
@@ -124,7 +126,14 @@ class Variant:
 
     @property
     def name(self) -> str:
-        return "; ".join(change.words for change in self.changes) or AS_IT_IS
+        """A site has its sheet's spelling, unless a question would then read differently."""
+        titles = {
+            site: title
+            for site, title in titles_in(self.design.network).items()
+            if title.isprintable() and site_name(title) == site and not _SEPARATES.search(title)
+        }
+        words = "; ".join(change.words for change in self.changes) or AS_IT_IS
+        return re.sub(r"[\w.-]+", lambda word: titles.get(word[0], word[0]), words)
 
 
 def variant_of(design: Design, changes: Sequence[Change]) -> Variant:
@@ -173,7 +182,8 @@ def changed(design: Design, changes: Sequence[Change]) -> Design:
     gone = file["sites"].keys() - sites.keys() - {site for link in used for site in link.via}
     for units in domains.values():
         units[:] = filter(None, ([member for member in unit if member not in gone] for unit in units))
-    text = network_text(sites, [one.entry_for(one.now) for one in lines if one.now and one.now in used], file)
+    entries = [one.entry_for(one.now) for one in lines if one.now and one.now in used]
+    text = network_text(sites, entries, titles_in(design.network), file)
     return structs.replace(
         design, network=text, links=tuple(one for one in links if one.price or not one.exists)
     )

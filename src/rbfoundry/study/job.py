@@ -98,7 +98,7 @@ class _Run:
         progress: Progress | None = None,
         notes: tuple[str, ...] | None = None,
     ) -> None:
-        """Each group comes with its index, and its number of finished rows."""
+        """Each group comes with its index, and its number of finished steps."""
         command, part = partial(c.SaveStudy, self._record.id, self._record.run), list[StudyGroup]()
         for index, answered, rows in groups:
             self._sizes[index] = len(text := json.encode(rows))

@@ -8,10 +8,11 @@ site gets another controller. Every answer must then differ from it somewhere el
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from decimal import Decimal
-from functools import cache
+from functools import cache, partial
 from itertools import combinations, count
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from pysat.examples.rc2 import RC2Stratified
 from pysat.formula import WCNF
 
@@ -20,6 +21,7 @@ from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.network_file import MAX_CIRCUITS, parse_network
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.fleet.inventory.networks.links import is_own
+from rbfoundry.language.milder import NO_FAULTS
 from rbfoundry.study.designs import Add, Design, changed, lines_after, rent_of
 from rbfoundry.study.pruning import is_possible
 from rbfoundry.study.relinking import Buy, spans_in
@@ -76,7 +78,8 @@ class _Search:
     def __init__(self, design: Design, goods: Sequence[Buy | Add], failed: Collection[Purchase]) -> None:
         self._design, self._items, self._formula = design, dict(enumerate(goods, 1)), WCNF()
         self._sites, self._is_sure, self._fresh = design.sites, True, count(len(goods) + 1)
-        self._verdict = cache(self._judge)
+        self._verdict = cache(partial(_judge, design))
+        self._without_faults = cache(partial(_judge, replace(design, faults=NO_FAULTS)))
         self._present = defaultdict[_Pair, list[Link]](list)
         for link in (line.now for line in lines_after(design, ())):
             if link and link.exists and link.price:
@@ -170,28 +173,26 @@ class _Search:
         unquoted = sum(isinstance(item, Add) or item.link.rent is None for item in purchase)
         return unquoted, rent_of(changed(self._design, purchase))
 
-    def _judge(self, purchase: Purchase) -> bool | None:
-        """None if the network is not valid, as with too many nodes."""
-        try:
-            return is_possible(changed(self._design, purchase))
-        except InputError:
-            return None
-
     def _other_than(self, chosen: Collection[int]) -> list[int]:
         return [-at if at in chosen else at for at in self._items]
 
     def _beyond(self, model: set[int]) -> list[int]:
         """The ways in which an answer may differ from a purchase that is ruled out."""
         grown = list(self._purchase(model & self._items.keys()))
-        ways = []
+        ways, is_harmless = [], self._are_controllers_harmless()
+        # If the links alone are too few or too slow, no number of controllers makes up for that.
+        needs_links = is_harmless and self._without_faults(tuple(grown)) is False
+        verdict = self._without_faults if needs_links else self._verdict
         for pair in self._offered:
             others = [item for item in grown if not (isinstance(item, Buy) and item.link.pair == pair)]
             # A site's link to itself has no circuits, and may be worse than none.
-            if len(pair) == 2 and self._verdict(better := (*others, self._ideal(pair))) is False:
+            if len(pair) == 2 and verdict(better := (*others, self._ideal(pair))) is False:
                 grown = list(better)
             else:
                 ways += [-at for at in self._options[pair] if at in model]
-        added, is_harmless = set(model), self._are_controllers_harmless()
+        if needs_links:
+            return ways
+        added = set(model)
         for at, item in ((at, item) for at, item in self._items.items() if isinstance(item, Add)):
             is_next = at not in added and (self._items.get(at - 1) != item or at - 1 in added)
             if is_harmless and is_next and self._verdict((*grown, item)) is False:
@@ -259,6 +260,14 @@ class _Search:
             for saver in sorted(savers):
                 others = [at for at in quoted if at not in savers or at > saver]
                 yield from (chosen - {saver, *more} for more in combinations(others, size))
+
+
+def _judge(design: Design, purchase: Purchase) -> bool | None:
+    """None if the network is not valid, as with too many nodes."""
+    try:
+        return is_possible(changed(design, purchase))
+    except InputError:
+        return None
 
 
 def _rent(links: Sequence[Link]) -> Decimal:

@@ -61,7 +61,8 @@ def costs_in(rows: Sequence[Row]) -> list[Costs]:
     """Of a study of the stronger faults: on today's network, and else after each change that helps."""
     first, *others = rows
     title = f"Next stronger: {' or '.join(first.design.faults)}"
-    lines = [Costs(title, first.price, first.delay, "" if first.price else f"{first.verdict} as things are")]
+    lack = f"refused, since {first.note}" if first.verdict == "refused" else f"{first.verdict} as things are"
+    lines = [Costs(title, first.price, first.delay, "" if first.price else lack)]
     for row in (row for row in others if row.suggested and row.design.faults == first.design.faults):
         rent = "no quote for its rent" if row.rent is None and "buy " in row.variant else ""
         if row.rent is not None and first.rent is not None and row.rent != first.rent:

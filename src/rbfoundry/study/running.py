@@ -92,7 +92,7 @@ class _Group:
     index: int
     variants: list[Variant]
     answered: set[Changes] = field(default_factory=set)
-    advice: list[Changes] = field(default_factory=list)
+    advice: list[Changes] | None = None
     has_news: bool = False
 
 
@@ -141,16 +141,18 @@ class Study:
         return await self._served(self._table([[one] for one in variants], advises))
 
     async def changed_groups(self) -> list[tuple[int, int, list[Row]]]:
-        """While it runs: those with news since the last call, by index, with their finished variants' number.
+        """While it runs: those with news since the last call, by index, with their finished steps' number.
 
-        Each variant that has no answer yet is `cancelled`, as it would be if the study ended now.
+        A step is a variant or the advice. Each variant that has no answer yet is `cancelled`, as it would be
+        if the study ended now.
         """
 
         async def so_far(group: _Group) -> tuple[int, int, list[Row]]:
             group.has_news, answered = False, [one for one in group.variants if one.changes in group.answered]
             waiting = [_unanswered(one) for one in group.variants if one.changes not in group.answered]
-            rows = await self._rows(answered, group.advice) + waiting
-            return group.index, len(answered), sorted(rows, key=lambda row: row.variant != AS_IT_IS)
+            steps = len(answered) + (group.advice is not None)
+            rows = await self._rows(answered, group.advice or []) + waiting
+            return group.index, steps, sorted(rows, key=lambda row: row.variant != AS_IT_IS)
 
         return await all_of(so_far(group) for group in self._groups.values() if group.has_news)
 

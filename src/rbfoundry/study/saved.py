@@ -30,11 +30,11 @@ def rows_of(group: StudyGroup, standing: Standing | None, is_withdrawn: bool = F
     It `is_withdrawn` if the build that applied the theorems is.
     """
     rows = json.decode(zstandard.decompress(group.rows), type=list[Row])
-    rows = list(map(_without_bounds, rows)) if is_withdrawn else rows
+    rows = list(map(without_bounds, rows)) if is_withdrawn else rows
     return rows if standing is None else [_as_it_stands(row, standing) for row in rows]
 
 
-def _without_bounds(row: Row) -> Row:
+def without_bounds(row: Row) -> Row:
     """Advice and warnings rest on the theorems too."""
     warning = f"This study rules nothing out, and its advice may not be the cheapest, since {UNBOUNDED}."
     plans = tuple(replace(plan, optimal=False) for plan in row.plans)

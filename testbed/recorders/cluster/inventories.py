@@ -144,4 +144,6 @@ def write(folder, groups):
     answers = [f'blank."{title}" = "none"' for title in rows[0][4:7]]
     for a, b in itertools.pairwise(NAMES.split()):  # A small group may be a splinter of the one beside it.
         answers.append(f'alike."{a}"."{b}" = "{a}"')
+    names = " | ".join(group["name"] for group in groups)
+    answers.append(f'groups.confirmed = "{names}"')
     (folder / "groups.mapping.toml").write_text("\n".join([*answers, ""]))

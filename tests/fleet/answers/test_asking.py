@@ -1,6 +1,7 @@
 """A fleet's questions go out as one batch, within the cluster's limits, and none is left open unnamed."""
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
@@ -10,6 +11,7 @@ from tests.catalog.bench import evidence
 from tests.coordinator.for_networks import GOOD, SLOW
 from tests.coordinator.for_rivals import Findable, Rivals, question
 from tests.coordinator.world import World
+from tests.fleet.desk import desk  # noqa: F401
 from tests.fleet.simulated import Client
 
 QUESTIONS = [api.Question(7, ("byzantine:1",), 200, label=str(number)) for number in range(40)]
@@ -77,3 +79,20 @@ def test_a_group_whose_plans_are_retracted_while_another_is_open_is_asked_for_ag
     answers = Asking(Client(world, meanwhile), [quick, slow], None).answers()
     assert struck and answers[quick].request.answer.outcome == "found"
     assert answers[quick].request.plans[0].source == (SLOW if event == "dispute" else GOOD)
+
+
+def test_plans_that_are_always_retracted_leave_their_group_unfinished(desk):  # noqa: F811
+    def retracting(question, request_id):
+        request = submit(question, request_id)
+        if not request.plans:
+            return request
+        assert len(desk.searches) < 20, "it asks without end"
+        answer, effort = api.Answer("none-found", retracted=("key",)), api.Effort(cpu_seconds=9, seconds=9)
+        lost = replace(request, plans=(), unserved=tuple("abcdef"), answer=answer, effort=effort)
+        desk._requests[request_id] = lost
+        return lost
+
+    submit, desk.submit = desk.submit, retracting
+    groups = desk.run("fleet", "fleet.csv", "--json", "--time", "5", code=20)["groups"]
+    assert [one["outcome"] for one in groups] == ["found", "unfinished"]
+    assert "disputed or withdrawn" in groups[1]["reason"]

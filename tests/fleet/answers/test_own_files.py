@@ -1,5 +1,7 @@
 """A report deletes and overwrites only what a report wrote."""
 
+from pathlib import Path
+
 import pytest
 
 from rbfoundry.cli.fleet.answers import require_writable
@@ -8,6 +10,7 @@ from rbfoundry.fleet.answers.own_files import keep_only, write_own
 from rbfoundry.fleet.answers.report import write_report
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.reader import Group, Inventory
+from tests.fleet.desk import desk  # noqa: F401
 from tests.fleet.inventories import lines, read
 
 FIRST, SECOND = (f"plans/{digit * 12}-{digit * 12}.toml" for digit in "12")
@@ -42,3 +45,12 @@ def test_a_file_that_the_inventory_names_may_not_lie_among_the_plans(tmp_path):
     require_writable(tmp_path / "other", tmp_path / "fleet.csv", inventory)
     with pytest.raises(InputError, match=f"would overwrite .*{FIRST}"):
         require_writable(tmp_path / "report", tmp_path / "fleet.csv", inventory)
+
+
+def test_edited_plans_are_moved_aside(desk):  # noqa: F811
+    desk.run("fleet", "fleet.csv")
+    (plans,) = (folder := Path("fleet-report/plans")).glob("*.json")
+    plans.write_text("edited")
+    for _ in range(2):
+        desk.run("fleet", "fleet.csv")
+    assert [path.read_text() for path in folder.glob("*.json") if path != plans] == ["edited"]

@@ -76,7 +76,7 @@ def test_a_rent_is_read_as_its_column_shows(tmp_path, cells, rents):
 @pytest.mark.parametrize(
     ("cells", "delays"),
     [
-        (("5.397", "1.234 ms", "2.000"), [2, 2, 6]),
+        (("5.397", "1.234 ms", "0.200"), [1, 2, 6]),
         (("5.397", "12.345", "7"), [6, 7, 13]),
         (("5,397", "12,000", "0,5"), [1, 6, 12]),
         (("5.397E+00", "1.2E+01", "4E-05"), [1, 6, 12]),
@@ -189,10 +189,27 @@ def test_one_of_two_circuits_may_be_retired(tmp_path):
     assert "says that it is retired" in found("C1").groups[0].problem
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`ping` prints the same for links of 2 ms")
 def test_links_that_all_take_over_a_second_are_not_read_as_quick(tmp_path):
     found = column(tmp_path, "Delay (ms)", ("1.205", "1.300", "1.300"))
-    assert found.questions or read_as(found, "delay") == [1205, 1300, 1300]
+    key = "links", "decimals", "Delay (ms)"
+    assert keys(found) == [key]
+    found = column(tmp_path, "Delay (ms)", ("1.205", "1.300", "1.300"), answers={key: "comma"})
+    assert read_as(found, "delay") == [1205, 1300, 1300]
+
+
+def test_commas_between_cells_show_that_a_point_marks_a_fraction_and_a_note_says_so(tmp_path):
+    def found(*cells, **more):
+        rows = (f"{ends};10;{cell}" for ends, cell in zip(CHAIN, cells, strict=True))
+        return files(tmp_path, lines("From;To;Price;Delay (ms)", *rows).replace(";", ","), **more)
+
+    def names_the_setting(inventory):
+        return any('links.decimals."Delay (ms)" = "comma"' in note for note in inventory.notes)
+
+    pinged, key = ("5.397", "1.234 ms", "2.000"), ("links", "decimals", "Delay (ms)")
+    assert read_as(found(*pinged), "delay") == [2, 2, 6] and names_the_setting(found(*pinged))
+    assert read_as(found(*pinged, answers={key: "comma"}), "delay") == [1234, 2000, 5397]
+    assert not names_the_setting(found(*pinged, answers={key: "point"}))
+    assert not names_the_setting(found("5.397", "12.345", "2.000"))
 
 
 def test_the_work_of_reading_routes_over_one_hub_grows_as_the_groups_do(tmp_path, monkeypatch):

@@ -122,34 +122,40 @@ def test_an_unattended_run_answers_unconfirmed_groups_and_signs_for_none(desk): 
     assert states(desk.roll()) == {"North": "unchanged"}
 
 
-def test_groups_that_were_approved_in_a_proposal_need_no_confirming_and_a_later_one_does(desk):  # noqa: F811
+def test_groups_that_are_rolled_out_need_no_confirming_and_a_later_one_does(desk):  # noqa: F811
     Path("fleet.csv").write_text(lines(HEADER, *NORTH))
+    (mapping := Path("fleet.mapping.toml")).write_text('groups.confirmed = "North"')
     assert states(desk.change()) == {"North": "new"}
-    assert states(desk.roll("--renew", "North")) == {"North": "changed"}
+    mapping.unlink()
+    assert states(desk.change("--renew", "North")) == {"North": "changed"}
     Path("fleet.csv").write_text(lines(HEADER, *NORTH, *MEADOW))
-    assert states(desk.roll(code=20)) == {"North": "unchanged", "Meadow": "blocked"}
+    assert states(desk.roll(code=20))["Meadow"] == "blocked"
 
 
-@pytest.mark.parametrize(
-    "pool",
-    [
-        "Scrapyard",
-        "Warehouse",
-        pytest.param(
-            "Meadow",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the list of groups can tell"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("pool", ["Scrapyard", "Warehouse", "Meadow"])
 def test_a_script_that_applies_its_own_proposal_signs_for_no_pool(desk, pool):  # noqa: F811
     Path("fleet.csv").write_text(
         lines(HEADER, *NORTH, *(row.replace("Meadow,m", f"{pool},{pool[0].lower()}") for row in MEADOW))
     )
+    assert states(desk.propose()) == {"North": "blocked", pool: "blocked"}
+    desk.apply(code=20)
+    assert not list(Path("out").glob("*/epoch-*"))
+    edit("fleet.mapping.toml", '"confirmed" = ""', '"confirmed" = "North"')
     assert states(desk.propose()) == {"North": "new", pool: "blocked"}
     desk.apply(code=20)
     assert [path.parent.name for path in Path("out").glob("*/epoch-*")] == ["north"]
+
+
+def test_a_proposal_is_not_applied_unless_its_new_groups_are_confirmed_then(desk):  # noqa: F811
+    """Release 0.10.0 saved such proposals with no list."""
+    Path("fleet.csv").write_text(lines(HEADER, *MEADOW))
+    (mapping := Path("fleet.mapping.toml")).write_text('groups.confirmed = "Meadow"')
+    assert states(desk.propose()) == {"Meadow": "new"}
+    mapping.unlink()
+    assert "until the groups in service are confirmed" in desk.apply(code=10)
+    assert not list(Path("out").glob("*/epoch-*"))
+    edit(mapping, '"confirmed" = ""', '"confirmed" = "Meadow"')
+    assert "wrote 1 epoch" in desk.apply()
 
 
 @pytest.mark.parametrize(

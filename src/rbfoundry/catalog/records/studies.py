@@ -36,7 +36,7 @@ class StudyRecord(Record, frozen=True):
 
 
 class StudyGroup(Record, frozen=True):
-    """One group's `rows`, as a JSON list in a zstd frame. `answered` counts those finished, or is FINAL."""
+    """One group's `rows`, as a JSON list in a zstd frame. `answered` counts the steps done, or is FINAL."""
 
     index: int
     answered: int

@@ -53,7 +53,8 @@ def command(
             inventory, folder = inventory or Path(places.inventory), folder or Path(places.rollout)
             mapping = mapping or (Path(places.mapping) if places.mapping else mapping_path(inventory))
             key_file = key_file or (Path(places.key) if places.key else None)
-            groups = inventories.read(inventory, mapping, proposal.reading, may_ask=False).groups
+            read = inventories.read(inventory, mapping, proposal.reading, may_ask=False)
+            groups = inventories.for_signing(read, mapping, epochs.groups_in(folder)).groups
             results = results_for(proposal, groups)
             if proposal.key and not (path := epochs.key_path(folder, key_file)).exists():
                 raise Refused(f"there is no {path}: name the key with --key, or the folder with --rollout")

@@ -99,7 +99,8 @@ reading_options = all_of(
 def command_line(name: str) -> str:
     """Another command that reads the same file alike, and reaches the same ledger."""
     context = click.get_current_context()
-    words = [str(context.params["file"]), *["--unsigned"] * (not context.params["signed"])]
+    file = str(context.params["file"])
+    words = ["./" * file.startswith("-") + file, *["--unsigned"] * (not context.params["signed"])]
     for option in (one for one in context.command.params if one.name in _KEPT):
         value = context.params[option.name or ""] or ()
         values = (
@@ -155,7 +156,7 @@ def _save_open_questions(inventory: Inventory, mapping: Path) -> bool:
 
 
 def for_signing(inventory: Inventory, mapping: Path, rolled_out: list[str]) -> Inventory:
-    """With no proposal to review, a group that has no folder in the rollout must have been confirmed."""
+    """A group that has no epoch in the rollout must have been confirmed. A script may apply any proposal."""
     new = [group for group in inventory.groups if file_name(group.name) not in rolled_out]
     if (asking := inventory.awaiting_confirmation(new)) is not inventory:
         _save_open_questions(asking, mapping)

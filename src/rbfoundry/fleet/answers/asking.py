@@ -7,6 +7,7 @@ its place, and waits for the proofs of whatever has been found.
 
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -26,6 +27,8 @@ OVERTIME, LEAST_CPU = 1.25, 0.5
 """A search is cut short after this much of its time, once each origin has had these CPU-seconds."""
 TURN_SECONDS = 3.0
 """A request on a network shows the CPU time of its tasks only when they end."""
+MOST_RETRACTIONS = 3
+"""How often a question is asked again because its plans were retracted."""
 _WAIT_SECONDS, _SWEPT = 0.5, 16
 
 
@@ -58,6 +61,7 @@ class Asking:
         self._answers: dict[api.Question, Answered] = {}
         self._sent, self._after, self._refusal = 0, "", ""
         self._delay: str | None = None
+        self._retractions = Counter[api.Question]()
 
     def answers(self) -> dict[api.Question, Answered]:
         """Call it again to hear of disputes since. If interrupted, it cancels what is open."""
@@ -119,7 +123,9 @@ class Asking:
     def _take(self, answer: api.BatchAnswer, may_ask_again: bool = False) -> None:
         self._open.pop(answer.index, None)
         question, timed = self._asked[answer.index], self._timed[answer.index]
-        if self._latest[question] == answer.index and may_ask_again and _has_lost_plans(answer.request):
+        may_ask_again &= self._retractions[question] < MOST_RETRACTIONS
+        if self._latest[question] == answer.index and may_ask_again and has_lost_plans(answer.request):
+            self._retractions[question] += 1
             self._ask_again(question, self._seconds)
         elif self._latest[question] == answer.index:
             nothing = api.Answer("none-found", reason=answer.refusal)
@@ -160,7 +166,7 @@ class Asking:
         self._timed.append(replace(question, seconds=seconds))
 
 
-def _has_lost_plans(request: api.Request | None) -> bool:
+def has_lost_plans(request: api.Request | None) -> bool:
     """Whether it reads `none-found` only because of a dispute, a withdrawal or a restore."""
     if not (request and request.state == "done" and request.answer):
         return False

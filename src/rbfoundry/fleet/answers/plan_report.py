@@ -18,7 +18,6 @@ from rbfoundry.explain.pages import environment
 from rbfoundry.explain.plans import mean_price, plans_json, worst_delay
 from rbfoundry.fleet.answers.own_files import write_own
 from rbfoundry.fleet.answers.results import Result
-from rbfoundry.system.durable import write_file
 from rbfoundry.system.pools import Background
 
 Cell = str | int | float | None
@@ -60,15 +59,19 @@ class PlanFiles:
         for result in results:
             name = result.plans_id
             if name not in sets and (request := answered(result)):
-                is_same = request == self._begun[name][0]
-                sets[name] = PlanSet(
-                    request, written[name] if is_same else _write(self._folder, name, request)
-                )
+                if request != self._begun[name][0]:
+                    self._remove(name)
+                    written[name] = _write(self._folder, name, request)
+                sets[name] = PlanSet(request, written[name])
             if name:
                 sets[name].groups.append(result.group.name)
-        for file in (file for name in written.keys() - sets.keys() for file in files_of(name)):
-            (self._folder / file).unlink(missing_ok=True)
+        for name in written.keys() - sets.keys():
+            self._remove(name)
         return sets
+
+    def _remove(self, name: str) -> None:
+        for file in files_of(name):
+            (self._folder / file).unlink(missing_ok=True)
 
 
 def files_of(name: str) -> tuple[str, str]:
@@ -79,7 +82,7 @@ def files_of(name: str) -> tuple[str, str]:
 def _write(folder: Path, name: str, request: api.Request) -> Written:
     problem = request.question.problem()
     plans_file, network_file = files_of(name)
-    write_file(folder / plans_file, pretty(plans_json(request)))
+    write_own(folder, plans_file, pretty(plans_json(request)))
     write_own(folder, network_file, problem.network_text.encode())
     links = link_bytes(problem, [OriginPlan(plan.ranks, plan.source) for plan in request.plans])
     review = review_plan(problem.adversary, request.relies_on != "")

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.client import Client
-from rbfoundry.fleet.answers.asking import AGAIN_SECONDS, Answered, Asking
+from rbfoundry.fleet.answers.asking import AGAIN_SECONDS, Answered, Asking, has_lost_plans
 from rbfoundry.fleet.answers.results import Result, budget_of
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.language.resize import large_enough
@@ -217,6 +217,8 @@ def _lack(request: api.Request) -> str:
     """
     if request.state == "cancelled":
         return "Its search was cancelled on the cluster: run again."
+    if has_lost_plans(request):
+        return "Its plans were disputed or withdrawn each time: see `rbfoundry status`, and run again."
     effort, seconds = request.effort, request.question.seconds or 0
     if seconds <= AGAIN_SECONDS or request.unserved:
         return ""
@@ -228,6 +230,8 @@ def _lack(request: api.Request) -> str:
 def _had_a_core(answered: Answered) -> bool:
     effort, seconds = answered.request.effort, answered.request.question.seconds or 0
     is_whole = answered.request.state == "done" and not answered.was_cut_short
+    if has_lost_plans(answered.request):
+        return False
     return is_whole and 0 < api.WHOLE_CORE * min(effort.seconds, seconds) <= effort.cpu_seconds
 
 

@@ -147,6 +147,7 @@ class Inventory:
     drawn: Mapping[str, Drawn] = field(default_factory=dict)  # the same for its links
     remembered: Mapping[Key, str] = field(default_factory=dict)  # what the mapping file should gain
     link_rows: Mapping[str, list[Entry]] = field(default_factory=dict)  # even where they cannot be read
+    unread: tuple[str, ...] = ()  # the names of the sheets that give it no group and no link
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
@@ -261,6 +262,7 @@ def read_inventory(
         links.drawn,
         interview.remembered,
         links.rows,
+        tuple(one.name for one in others if one.name and all(table.sheet is not one for table in tables)),
     )
 
 

@@ -42,7 +42,7 @@ def key_report(client: Client, key: str) -> KeyReport | None:
 
 def trusting(client: Client) -> tuple[Provers, Callable[[str], Trust]]:
     """The provers, and what says how far a key is to be trusted, by the ledger as it stands now."""
-    withdrawn = cache(partial(_withdrawn_here, client))
+    withdrawn = cache(partial(withdrawn_here, client))
 
     def unless_withdrawn(prove: Callable[..., Bundle], *subject: object) -> Bundle:
         if builds := withdrawn():
@@ -57,7 +57,7 @@ def trusting(client: Client) -> tuple[Provers, Callable[[str], Trust]]:
     return provers, trust
 
 
-def _withdrawn_here(client: Client) -> list[str]:
+def withdrawn_here(client: Client) -> list[str]:
     """Those of this process's two checkers that the ledger has withdrawn. What they prove does not count."""
     if (status := client.status()).counts is None:
         raise Unavailable("the ledger did not say which builds are withdrawn: try again")

@@ -57,13 +57,9 @@ def grown_for_sorting(reference: str, edit: SheetEdit, what: str, has_total: boo
 
 
 def require_covered(formula: str, edit: SheetEdit, place: str, is_own: bool) -> None:
-    """A formula over all of a table's rows would give a wrong figure without the new ones."""
+    """A formula over several of a table's rows may be a total in which a new one belongs."""
     for one in _ranges(formula, edit, is_own):
         for number, table in edit.tables.items():
-            if (
-                table[0] in one.rows
-                and table[-1] in one.rows
-                and len(one.rows) > 1
-                and number not in one.rows
-            ):
+            covered = range(max(table.start, one.rows.start), min(table.stop, one.rows.stop))
+            if covered and len(one.rows) > 1 and number not in one.rows:
                 raise InputError(f"the formula of {place} would leave out the new row {number}")

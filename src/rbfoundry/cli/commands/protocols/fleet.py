@@ -170,7 +170,7 @@ def _read(given: _Given, reading: ReadOptions, rolled_out: list[str]) -> Invento
     inventory = inventories.read(file, mapping, reading, may_ask=not given.as_json)
     if not given.as_json and (given.rollout or not given.dry_run):
         inventory = inventories.confirmed(inventory, file, mapping, reading)
-    if given.rollout and not given.save:
+    if given.rollout:
         inventory = inventories.for_signing(inventory, mapping, rolled_out)
     if given.table_file:
         inventories.write_table(inventory, given.table_file, (file, mapping))

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import click
 
 from rbfoundry import api
+from rbfoundry.check import build_id
 from rbfoundry.cli.connect import cluster_options, connected, workers_option
 from rbfoundry.cli.fleet import inventories
 from rbfoundry.cli.fleet.answers import require_writable
@@ -25,10 +26,12 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.core.network_file import read_network
 from rbfoundry.fleet.inventory.questions import mapping_path
 from rbfoundry.fleet.inventory.reader import ReadOptions
+from rbfoundry.fleet.rollout.trust import withdrawn_here
 from rbfoundry.study import report
 from rbfoundry.study.accepting import accept
 from rbfoundry.study.designs import Design, Variant, variant_of
 from rbfoundry.study.running import Row, Study, designs_in
+from rbfoundry.study.saved import without_bounds
 from rbfoundry.study.what_ifs import read_what_if
 from rbfoundry.system.pools import Pool, PoolFailed
 from rbfoundry.system.processes import usable_cores
@@ -168,7 +171,10 @@ class _Remote:
 def run(
     client: Client, workers: int | None, seconds: float | None, work: Callable[[Study], Awaitable[list[Row]]]
 ) -> list[Row]:
-    """Shows progress meanwhile. If it fails or is interrupted, it cancels the requests that it left open."""
+    """Shows progress meanwhile. If it fails or is interrupted, it cancels the requests that it left open.
+
+    This installation applies the theorems, so no row rests on them if its build is withdrawn.
+    """
 
     async def watched(show: Callable[[object], None]) -> list[Row]:
         with closing(Pool(min(workers or usable_cores(), usable_cores()))) as pool:
@@ -184,7 +190,7 @@ def run(
     batch_id = api.new_id()
     with asyncio.Runner() as runner, status_line() as show:
         try:
-            return runner.run(watched(show))
+            rows = runner.run(watched(show))
         except BaseException as error:
             client.patience = LEAVING_SECONDS  # The runner waits for the calls that are under way.
             with suppress(InputError), naming("batch", batch_id):
@@ -192,6 +198,7 @@ def run(
             if isinstance(error, PoolFailed):
                 raise click.ClickException(f"{error}. What is proven is in the ledger: run again") from None
             raise
+    return list(map(without_bounds, rows)) if build_id() in withdrawn_here(client) else rows
 
 
 def _print_table(rows: Sequence[Row]) -> None:

@@ -20,14 +20,28 @@ def shown_sign(table: Table, column: int) -> str | None:
 
 def likely_sign(table: Table, column: int, is_delay: bool) -> str | None:
     """The one that the cells show, or else the only one with which the figures' sizes make sense."""
+    return _told_by_cells(table, column, is_delay) or ("." if is_delay and is_pinged(table, column) else None)
+
+
+def is_pinged(table: Table, column: int) -> bool:
+    """Whether only the commas between a file's cells show that delays such as 1.205 have a fraction.
+
+    Where a point marks thousands, spreadsheet programs mostly put semicolons between the cells.
+    """
+    figures = _figures(table, column)
+    is_alike = all(DOUBTFUL.fullmatch(figure) and "." in figure for figure in figures)
+    is_measured = len(figures) > 1 and not all(figure.endswith("0") for figure in figures)
+    return (
+        table.sheet.separator == "," and is_alike and is_measured and not _told_by_cells(table, column, True)
+    )
+
+
+def _told_by_cells(table: Table, column: int, is_delay: bool) -> str | None:
     figures = _figures(table, column)
     doubtful, signs = set(filter(DOUBTFUL.fullmatch, figures)), _signs_in(table, figures)
     if is_delay:
-        # With thousands, it would be past the limit, or all would take over a second. `ping` prints a point.
-        fractions = {figure for figure in doubtful if not figure.endswith("0")}
-        signs |= {figure[-4] for figure in fractions if len(figure) > len("1.234")}
-        if len(doubtful) > 1 and doubtful == figures and any("." in figure for figure in fractions):
-            signs.add(".")
+        # With thousands, it would be past the limit.
+        signs |= {one[-4] for one in doubtful if len(one) > len("1.234") and not one.endswith("0")}
     elif not signs and all(len(figure) == len("1.200") for figure in doubtful):
         # Beside 400, nobody writes a rent of 1.2 as 1.200. But 416.250 may well be 416.25.
         has_hundreds = any(re.fullmatch(r"[1-9]\d\d", figure) for figure in figures)

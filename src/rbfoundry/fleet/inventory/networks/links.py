@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.network import MAX_NETWORK_NODES
 from rbfoundry.core.network_file import NAME, require_unambiguous
+from rbfoundry.explain.site_titles import title_comment
 from rbfoundry.fleet.inventory import cells
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.cells import Unsettled
@@ -22,6 +23,7 @@ from rbfoundry.fleet.inventory.columns import check_read
 from rbfoundry.fleet.inventory.members import names_in
 from rbfoundry.fleet.inventory.networks import link_tables
 from rbfoundry.fleet.inventory.networks.circuits import Listed, conflicts, have_own_ids, merged
+from rbfoundry.fleet.inventory.networks.decimals import is_pinged
 from rbfoundry.fleet.inventory.networks.files import site_key
 from rbfoundry.fleet.inventory.networks.link_tables import (
     AboutLinks,
@@ -269,10 +271,23 @@ class Links:
         summary = "Some groups' rows give the link between the same two sites other figures"
         differing = conflicts({group: one.links for group, one in self.drawn.items()})
         self._reading.confirm(("names", "differ"), summary, "each group's rows are its own links", differing)
-        return [
+        return self._on_decimals() + [
             f"sites come from the column {quoted(title)}, and delays are rounded up. Within a site, a "
             "message has price 1 and takes 1 ms, unless a link joins the site to itself"
             for title in {t.title(c): None for (_, t), c in self._site_columns.items() if c is not None}
+        ]
+
+    def _on_decimals(self) -> list[str]:
+        titles = {
+            table.title(column): None
+            for table in self.tables
+            for column in table.roles.get("delay", ())
+            if is_pinged(table, column) and not self._asking.known("decimals", table.title(column))
+        }
+        return [
+            f"under {quoted(title)}, 1.205 is read as a fraction, since commas separate the cells. If every "
+            f'link takes over a second, put links.decimals.{json.dumps(title)} = "comma" in the mapping file'
+            for title in titles
         ]
 
     def _unused(self, source: str, entry: Entry) -> list[Doubt]:
@@ -336,11 +351,15 @@ def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link], 
     """The links are sorted, so that the order and direction of their rows make no difference."""
     nodes = {one: list(map(_as_name, names_in(one["controller"], len(homes) == 1))) for one in homes}
     taken, names = {node for some in nodes.values() for node in some}, dict[str, str]()
-    for site in (*homes.values(), *sorted(one for link in read.values() for one in (*link.ends, *link.via))):
+    written = *homes.values(), *sorted(one for link in read.values() for one in (*link.ends, *link.via))
+    for site in written:
         if site_key(site) not in names:
             name = site_name(site)
             names[site_key(site)] = name = f"{name}.site" if name in taken else name
             taken.add(name)
+    titles = {
+        names[site_key(one)]: one for one in sorted(written) if not NAME.fullmatch(one.replace(" ", "-"))
+    }
     sites = defaultdict[str, list[str]](list)
     for entry, site in homes.items():
         sites[names[site_key(site)]] += nodes[entry]
@@ -351,7 +370,7 @@ def _drawn(source: str, homes: Mapping[Entry, str], read: Mapping[Entry, Link], 
     rows = merged(named, reading)
     used = in_use(sites, list(rows))
     try:
-        require_unambiguous(text := network_text(sites, [link.entry for link in used]))
+        require_unambiguous(text := network_text(sites, [link.entry for link in used], titles))
     except InputError as error:
         places = [rows[link][0].place() for link in used]
         said = re.sub(r"(?:links, )?entry (\d+)", lambda entry: places[int(entry[1]) - 1], str(error))
@@ -375,16 +394,21 @@ def in_use(sites: Mapping[str, Sequence[str]], links: Sequence[Link]) -> list[Li
 
 
 def network_text(
-    sites: Mapping[str, Sequence[str]], links: Sequence[Mapping[str, Any]], rest: Mapping[str, Any] = _LAN
+    sites: Mapping[str, Sequence[str]],
+    links: Sequence[Mapping[str, Any]],
+    titles: Mapping[str, str],
+    rest: Mapping[str, Any] = _LAN,
 ) -> str:
-    """A network file with these entries, and with the `lan` and any `domains` of `rest`."""
+    """A network file with these entries and sites' titles, and with the `lan` and any `domains` of `rest`."""
 
     def inline(table: Mapping[str, Any]) -> str:
         return f"{{ {', '.join(f'{key} = {json.dumps(value)}' for key, value in table.items())} }}"
 
     passed = {site: () for link in links for site in link.get("via", ()) if site not in sites}
     lines = [f"lan = {inline(rest['lan'])}", "links = [", *(f"  {inline(link)}," for link in links), "]"]
-    for title, table in (("sites", {**sites, **passed}), ("domains", rest.get("domains"))):
-        if table:
-            lines += ["", f"[{title}]", *(f"{json.dumps(key)} = {json.dumps(table[key])}" for key in table)]
+    lines += ["", "[sites]"]
+    for site, nodes in {**sites, **passed}.items():
+        lines.append(f"{json.dumps(site)} = {json.dumps(nodes)}{title_comment(titles.get(site))}")
+    if domains := rest.get("domains"):
+        lines += ["", "[domains]", *(f"{json.dumps(name)} = {json.dumps(domains[name])}" for name in domains)]
     return "\n".join([*lines, ""])
