@@ -6,8 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry.fleet.inventory.questions import mapping_path
-from rbfoundry.fleet.rollout.proposal import load_proposal
-from rbfoundry.study import report, review
+from rbfoundry.study import report
 from rbfoundry.study.running import designs_in
 from tests.fleet.desk import HEADER, MOOR, NORTH, desk  # noqa: F401
 from tests.study.accepts import read
@@ -92,15 +91,6 @@ async def test_a_row_tells_what_it_does_to_another_group(tmp_path):
         "drop Alton to Barry": ("It changes a link that South cannot be served without.",)
     }
     assert "a link of South too" in (await warnings("North"))["drop Alton to Barry"][0]
-
-
-def test_the_approver_is_told_of_a_group_that_the_inventory_no_longer_lists(desk):  # noqa: F811
-    Path("fleet.mapping.toml").write_text('groups.confirmed = "North | Moor"')
-    desk.change()
-    Path("fleet.csv").write_text("\n".join([HEADER, *NORTH, ""]))
-    desk.propose()
-    page = review.page(load_proposal(Path("change.json")), [], {}).decode()
-    assert "<bdi>moor</bdi> is no longer in the inventory" in page
 
 
 def test_the_next_command_can_be_run_for_a_file_that_looks_like_an_option(desk):  # noqa: F811

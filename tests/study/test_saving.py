@@ -1,5 +1,6 @@
 """`--accept` loses no other edit, formula, range, owner or mode, and refuses where it would."""
 
+import errno
 import os
 import re
 import stat
@@ -7,6 +8,7 @@ import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Barrier
+from unittest.mock import Mock
 
 import openpyxl
 import pytest
@@ -301,3 +303,9 @@ def test_a_link_of_a_group_on_an_ignored_sheet_is_not_changed(tmp_path, unread, 
     if is_refused:
         assert_refused(path, 'it would change South on the sheet "Other" too', North=BUY)
     assert accepting(path, North="within 30 ms" if is_refused else BUY)
+
+
+def test_a_share_without_hard_links_takes_an_accept(tmp_path, monkeypatch):
+    path = workbook(tmp_path, lambda *_: None)
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EOPNOTSUPP, "not supported")))
+    assert "grid.before-1.xlsx holds it as it was" in " ".join(accepting(path, North=BUY))

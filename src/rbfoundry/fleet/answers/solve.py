@@ -207,6 +207,8 @@ def _family(question: api.Question) -> tuple[frozenset[str], int | None]:
 
 
 def _lack_of(answered: Answered) -> str:
+    if has_lost_plans(answered.request):
+        return "Its plans were disputed or withdrawn each time: see `rbfoundry status`, and run again."
     return _STARVED if answered.was_cut_short else _lack(answered.request)
 
 
@@ -217,8 +219,6 @@ def _lack(request: api.Request) -> str:
     """
     if request.state == "cancelled":
         return "Its search was cancelled on the cluster: run again."
-    if has_lost_plans(request):
-        return "Its plans were disputed or withdrawn each time: see `rbfoundry status`, and run again."
     effort, seconds = request.effort, request.question.seconds or 0
     if seconds <= AGAIN_SECONDS or request.unserved:
         return ""
