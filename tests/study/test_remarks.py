@@ -1,13 +1,18 @@
 """What a figure rests on reaches its row, on the page and in the spreadsheet."""
 
+import asyncio
 import csv
+from contextlib import nullcontext
 from pathlib import Path
 
+from click.testing import CliRunner
 from msgspec.structs import replace
 
+from rbfoundry.cli.commands.protocols import study as command
+from rbfoundry.cli.main import cli
 from rbfoundry.fleet.inventory.questions import mapping_path
 from rbfoundry.study import report
-from rbfoundry.study.running import designs_in
+from rbfoundry.study.running import Study, designs_in
 from tests.fleet.desk import HEADER, MOOR, NORTH, desk  # noqa: F401
 from tests.study.accepts import read
 from tests.study.staged import Staged, links_in, study
@@ -96,3 +101,17 @@ async def test_a_row_tells_what_it_does_to_another_group(tmp_path):
 def test_the_next_command_can_be_run_for_a_file_that_looks_like_an_option(desk):  # noqa: F811
     Path("-fleet.csv").write_text("\n".join([HEADER, *MOOR, ""]).replace("1 liar", "2 liars"))
     assert "rbfoundry study ./-fleet.csv" in desk.run("fleet", "./-fleet.csv", "--dry-run")
+
+
+def test_a_study_says_how_it_read_delays_that_might_be_thousands(tmp_path, monkeypatch):
+    links = "Alton,Barry,10,1.205,direct,1,1,exists", "Barry,Colne,10,1.300,direct,1,1,exists"
+    monkeypatch.setattr(command, "connected", lambda *_: nullcontext())
+    monkeypatch.setattr(
+        command, "run", lambda *given: asyncio.run(given[-1](Study(Staged(lambda _: 0), None)))
+    )
+    path = north(tmp_path, "1 crash", *links)
+    done = CliRunner().invoke(cli, ["study", str(path), "--what-if=as it is", f"--out={tmp_path / 'out'}"])
+    assert done.exit_code == 0 and "links.decimals" in done.output, done.output
+    assert "links.decimals" in (tmp_path / "out/study.html").read_text()
+    *_, last = csv.DictReader((tmp_path / "out/study.csv").read_text("utf-8-sig").splitlines())
+    assert (last["Group"], last["Verdict"]) == ("", "") and "links.decimals" in last["Warnings"]

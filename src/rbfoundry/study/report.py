@@ -42,12 +42,13 @@ def lines_of(rows: Sequence[Row], notes: Sequence[str]) -> list[dict[str, Cell]]
     """The whole table. A note on a group stands in each of its lines, or else in a line of its own."""
     about = defaultdict[str, list[str]](list)
     for note in notes:
-        about[re.split(" is (?:provisional: |left out, )", note)[0]].append(f"{note}.")
+        group, *why = re.split(" is (?:provisional: |left out, )", note)
+        about[group if why else ""].append(f"{note}.")
     lines = [cells(replace(row, warnings=(*about.get(row.group, ()), *row.warnings))) for row in rows]
     studied, blank = {row.group for row in rows}, dict.fromkeys(lines[0])
     left_out = ((group, " ".join(said)) for group, said in about.items() if group not in studied)
     return lines + [
-        blank | {"Group": group, "Verdict": "left out", "Warnings": why} for group, why in left_out
+        blank | {"Group": group, "Verdict": group and "left out", "Warnings": why} for group, why in left_out
     ]
 
 

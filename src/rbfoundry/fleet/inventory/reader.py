@@ -148,6 +148,7 @@ class Inventory:
     remembered: Mapping[Key, str] = field(default_factory=dict)  # what the mapping file should gain
     link_rows: Mapping[str, list[Entry]] = field(default_factory=dict)  # even where they cannot be read
     unread: tuple[str, ...] = ()  # the names of the sheets that give it no group and no link
+    on_decimals: Sequence[str] = ()  # those of the notes that every reader of its delays must see
 
     def touched_by(self, question: Question) -> list[str]:
         return [one.name for one in self.groups if question.touches_all or fold(one.name) in question.groups]
@@ -243,7 +244,7 @@ def read_inventory(
         raise InputError(f"{path} has no groups under its header in row {tables[0].header.number}{why}")
     for entry in (entry for table in tables for entry in table.entries):
         reading.claims.row(entry.table.sheet, entry.row, entry.fate, with_cells=False)
-    on_links = links.finish()
+    on_links = (on_decimals := links.on_decimals()) + links.finish()
     questions = list(interview.open.values())
     groups = {key: _with_questions(group, key, questions) for key, group in read.items()}
     left_out = [its[0].name for key, its in entries.items() if key not in read]
@@ -263,6 +264,7 @@ def read_inventory(
         interview.remembered,
         links.rows,
         tuple(one.name for one in others if one.name and all(table.sheet is not one for table in tables)),
+        on_decimals,
     )
 
 

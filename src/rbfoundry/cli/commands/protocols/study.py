@@ -115,13 +115,15 @@ def command(
             seconds,
             lambda one: one.prove([*variants.values()]) if accepted else one.run(designs, what_ifs),
         )
+    is_whole, on_decimals = bool(accepted) or not notes, inventory.on_decimals if inventory else ()
     if accepted:
         for row in (row for row in rows if row.verdict != "found"):
             raise InputError(
                 f'nothing was changed, since "{row.group}: {row.variant}" is {row.verdict}: {row.note}'
             )
-        notes = accept(file, mapping, reading, variants)
+        notes = [*on_decimals, *accept(file, mapping, reading, variants)]
     else:
+        notes = [*on_decimals, *notes]
         report.write_study(folder, printable(file.name), rows, notes)
     if as_json:
         print_json({"rows": rows, "notes": notes, "report": None if accepted else str(folder / "study.html")})
@@ -133,7 +135,7 @@ def command(
     else:
         _print_study(rows, notes, folder, bool(inventory))
     is_served = all(its[0].verdict == "found" for its in report.by_group(rows))
-    sys.exit(0 if is_served and (accepted or not notes) else INCOMPLETE)
+    sys.exit(0 if is_served and is_whole else INCOMPLETE)
 
 
 def _variants(designs: Sequence[Design], accepted: Sequence[str]) -> dict[Design, Variant]:

@@ -271,13 +271,14 @@ class Links:
         summary = "Some groups' rows give the link between the same two sites other figures"
         differing = conflicts({group: one.links for group, one in self.drawn.items()})
         self._reading.confirm(("names", "differ"), summary, "each group's rows are its own links", differing)
-        return self._on_decimals() + [
+        return [
             f"sites come from the column {quoted(title)}, and delays are rounded up. Within a site, a "
             "message has price 1 and takes 1 ms, unless a link joins the site to itself"
             for title in {t.title(c): None for (_, t), c in self._site_columns.items() if c is not None}
         ]
 
-    def _on_decimals(self) -> list[str]:
+    def on_decimals(self) -> list[str]:
+        """A note for each column of delays whose cells alone do not show how to read it."""
         titles = {
             table.title(column): None
             for table in self.tables
