@@ -21,7 +21,7 @@ None but the last was built. They were dropped by reasoning, so they have no num
 
 A table's round builds on the last, and removing one note moves the boundary of every later round. I found no way to make that local, short of changing how tables are fitted.
 So the tables' memory is bounded instead. That gives up little for the shipped tables: each round already draws them 7% back to where they began, and
-[a cluster hardly improves them](trained-cluster.md). The first term is kept so that `--policy tuned` does not lose its training. The price is that the guard and the counts also go back at each term.
+[a cluster hardly improves them](trained-cluster.md). The first term is kept so that `--policy tuned` does not lose its training. The price is that the guard and the counts also go back at each term. Since 0.11.0 [they no longer do](../bugs/policy-forgets-each-term.md), and the figures below for the first and middle terms are those of reading everything.
 
 ## What a dispute costs
 

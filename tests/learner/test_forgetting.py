@@ -1,5 +1,6 @@
 """A learner that forgets equals one that never knew, and reads again only around what it forgets."""
 
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -87,16 +88,17 @@ def read_again(bench, one):
 
 
 @pytest.mark.parametrize("terms", [3, 12])
-def test_a_dispute_costs_a_chapter_or_at_most_two_terms_whatever_the_ledgers_size(terms):
+def test_a_dispute_costs_a_chapter_or_a_term_unless_it_trained_the_tables_in_an_earlier_one(terms):
     draw, bench, one = Random(0), Bench(), Student(None, TUNED)
     records = [drawn(draw) for _ in range(terms * TERM + 20)]
     bench.save(*records)
     assert read_again(bench, one) == len(records)
     for term, is_plan, most in (
         (0, True, CHAPTER),
-        (1, False, CHAPTER),
+        (1, True, CHAPTER),
         (terms, False, 20),
-        (0, False, TERM + 20),
+        (1, False, len(records)),
+        (0, False, len(records)),
     ):
         dispute(
             bench, next(at for at in range(term * TERM, len(records)) if bool(records[at].plan) == is_plan)
@@ -139,3 +141,12 @@ def test_the_curve_follows_the_races_and_stays_short(library):
     assert first.low < first.times == 1 < first.high and last.low == last.times == last.high == 4
     assert (last.plans, learning.shapes.shapes, learning.unused) == (200, 200 * library, 0)
     assert 8 <= len(curve) <= chapters.MOST_POINTS
+
+
+def test_the_policy_keeps_what_each_term_taught_it():
+    bench, one, rounds = Bench(), Student(None, TUNED), []
+    failure = next(verdict for verdict in verdicts() if verdict.outcome == "failed")
+    for start, end in pairwise((0, TERM, 2 * TERM - 1, 2 * TERM + 1, 4 * TERM + 1)):
+        bench.save(*(replace(altered(failure, key=f"{at:064x}"), note=note(at)) for at in range(start, end)))
+        rounds.append(caught_up(bench, one).status.learning.rounds)
+    assert rounds == [16, 31, 32, 64]

@@ -26,14 +26,14 @@ class _State(Struct, array_like=True):
 
 
 class Learner:
-    def __init__(self, weights: bytes | None = None, training: Training | None = None, term: int = 0) -> None:
+    def __init__(self, weights: bytes | None = None, training: Training | None = None) -> None:
         """Raises InputError if the weights are damaged, or were learned in another way."""
         self._training = training = training or Training()
         first = training.first_policy()
         basis = short_digest(repr((training.start, training.keeps_library, first.version, HEADS)).encode())
         trial = Trial({family: Guard(is_on=False) for family in first.switched_off})
         self._state, self._trainer = _State(basis, trial=trial), Trainer(first, HEADS)
-        self._lineage = (first.lineage + f"/{term}" * bool(term))[-64:] if training.is_on else ""
+        self._lineage = first.lineage[-64:] if training.is_on else ""
         self._first_rounds = sum(table.rounds for table in first.tables.values())
         if weights is None:
             return

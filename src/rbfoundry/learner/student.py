@@ -1,7 +1,7 @@
 """All that the learner knows. It is a function of the feed, however that was read and whatever has left it.
 
 The libraries are made from chapters, which are independent. The policy's tables cannot be, since each round
-builds on the last. So they rest on two terms of the ledger alone: the first, and the current one.
+builds on the last. They are taught again from the start of the current term, or else of the feed.
 """
 
 import msgspec
@@ -18,7 +18,7 @@ from rbfoundry.learner.chapters import Chapters, Contents, Files, shapes_in
 from rbfoundry.learner.learner import Learner, is_for_the_policy
 from rbfoundry.search.plans.shapes.library import Library, shipped
 
-FORMAT = 8
+FORMAT = 9
 """Weights of an earlier format were learned by other rules, so the feed is read again."""
 TERM = 1 << 18
 """In positions."""
@@ -38,7 +38,7 @@ class Checkpoint(Record, frozen=True):
 class _State(Struct, array_like=True):
     contents: Contents = field(default_factory=Contents)
     taught: int = 0  # the position that the tables have reached
-    first_term: bytes = b""  # the weights at its end
+    inherited: bytes = b""  # the weights at the start of that position's term
     debuts: dict[str, int] = field(default_factory=dict)  # by build: no verdict of it was read before this
 
 
@@ -59,7 +59,7 @@ class Student:
         self.files.keep_only({summary.content for summary in self._state.contents.closed})
 
     def _begin(self, state: _State, weights: bytes | None) -> None:
-        self._state, self._learner = state, Learner(weights, self._training, state.taught // TERM)
+        self._state, self._learner = state, Learner(weights, self._training)
         self._chapters = Chapters(state.contents, self.files, keeps_library=self._training.keeps_library)
 
     @property
@@ -82,8 +82,6 @@ class Student:
                     self._teach_from(position)
                     self._learner.learn(record)
             self._teach_from(max(state.taught, page.next))
-            if state.taught >= TERM:  # The terms between the first and the current one count for nothing.
-                self._teach_from(max(state.taught, self._chapters.end // TERM * TERM))
 
     def forget(self, doubts: Doubts) -> None:
         """Moves to a later lineage of the feed. What must be read again then lies at `position`."""
@@ -96,7 +94,7 @@ class Student:
         # A withdrawn verdict gives way to another build's, which can be anywhere after it.
         for debut in (state.debuts.pop(build) for build in doubts.builds if build in state.debuts):
             self._chapters.cut(debut)
-            self._unteach(min(debut, self._chapters.end), is_cut=True)
+            self._unteach(min(debut, self._chapters.end))
         for position, record in doubts.verdicts:
             if record.note is not None:
                 self._chapters.reopen(position)
@@ -105,16 +103,16 @@ class Student:
 
     def _teach_from(self, position: int) -> None:
         state = self._state
-        if (term := position // TERM) != state.taught // TERM:
-            state.first_term = state.first_term or self._learner.weights()
-            self._learner = Learner(state.first_term, self._training, term)
+        if position // TERM != state.taught // TERM:
+            state.inherited = self._learner.weights()
         state.taught = position
 
-    def _unteach(self, position: int, *, is_cut: bool = False) -> None:
-        state, term = self._state, position // TERM
-        if position < state.taught and (is_cut or term in (0, state.taught // TERM)):
-            state.taught, state.first_term = term * TERM, state.first_term if term else b""
-            self._learner = Learner(state.first_term or None, self._training, term)
+    def _unteach(self, position: int) -> None:
+        state = self._state
+        if position < state.taught:
+            start = state.taught - state.taught % TERM
+            state.taught, state.inherited = (start, state.inherited) if position >= start else (0, b"")
+            self._learner = Learner(state.inherited or None, self._training)
 
     def shelves(self) -> dict[str, bytes]:
         """What the cluster adds to each shelf that workers start with. Only those that changed are made."""
