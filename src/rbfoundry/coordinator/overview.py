@@ -13,9 +13,10 @@ from rbfoundry.catalog.records import AuditJob, PrepareJob, TaskJob, is_backgrou
 from rbfoundry.cluster.messages import Overview
 from rbfoundry.coordinator import timing
 from rbfoundry.coordinator.activities import Tasks
+from rbfoundry.coordinator.leases import Unused
 from rbfoundry.coordinator.networks.groups import Groups
 from rbfoundry.coordinator.phases import Phase
-from rbfoundry.coordinator.scheduler import Scheduler, Unused
+from rbfoundry.coordinator.scheduler import Scheduler
 from rbfoundry.coordinator.sizes.search import SUSPECT_LOSSES, Search
 from rbfoundry.coordinator.slices import Steps
 from rbfoundry.coordinator.workers import WorkerRecord
@@ -51,7 +52,7 @@ def overview(scheduler: Scheduler, now: float) -> Steps[Overview]:
         running |= {job_id: worker.report(job_id).shown() for job_id in worker.jobs}
         tasks.add(worker)
         yield
-    listed += [_status(worker, why, now) for why, worker in scheduler.unused.values()]
+    listed += [_status(worker, why, now) for why, worker in scheduler.leases.unused.values()]
     yield from tasks.add_background()
 
     delays = scheduler.placing.delays(now)
@@ -137,7 +138,7 @@ def _worker_warnings(scheduler: Scheduler, present: list[WorkerRecord], now: flo
     if draining := [worker.name for worker in present if worker.is_draining]:
         yield f"{_some(draining)} drain, because of a file named drain in their folder or `up --workers`"
     for reason, warning in _UNUSED.items():
-        if names := [name for name, (why, _) in scheduler.unused.items() if why == reason]:
+        if names := [name for name, (why, _) in scheduler.leases.unused.items() if why == reason]:
             yield f"{_some(names)} {warning}"
     if scheduler.reservations.lacks_workers and (absent := scheduler.roster.absent):
         yield (

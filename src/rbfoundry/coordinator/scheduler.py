@@ -28,7 +28,7 @@ import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import chain
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from rbfoundry.catalog.commands import Changes, Report
 from rbfoundry.catalog.records import (
@@ -44,6 +44,7 @@ from rbfoundry.cluster.messages import BorrowHosts, JobReport, Lead, Orders, Pol
 from rbfoundry.coordinator import policy, timing
 from rbfoundry.coordinator.backlog import Backlog, Kind
 from rbfoundry.coordinator.hosting import Hosting
+from rbfoundry.coordinator.leases import Leases
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.placing import Placing
 from rbfoundry.coordinator.reservations import Reservations
@@ -62,8 +63,6 @@ MAIN_SLICES = 4
 _SERIAL_BITS = 32
 
 T = TypeVar("T")
-Unused = Literal["wrong ledger", "old release", "silent"]
-"""A silent worker has stopped polling without closing its connection."""
 
 
 class Scheduler:
@@ -78,19 +77,13 @@ class Scheduler:
             self.workers, self.backlog, self._number, lambda: self._staffing.least_missed(self._searchers())
         )
         self.reservations = Reservations(self.workers, lambda job_id: self.backlog.get(job_id) is not None)
-        self.roster = Roster(self.workers)
+        self.roster, self.leases = Roster(self.workers), Leases()
         self.hosting = Hosting(self.workers, self.backlog, self.searches)
         self.informed = False
         """Whether it has heard of all open work. It plans nothing before."""
         self.is_behind = False
         """Whether the last plan left something for the next."""
-        self.unused: dict[str, tuple[Unused, WorkerRecord]] = {}
-        """The workers that are only listed, each with the reason."""
         self._ledger: str | None = None
-        self._fenced: dict[str, int] = {}
-        self._listed, self._listed_up_to = set[Stamp](), 0
-        """A lease up to that epoch which the ledger did not list had ended before this coordinator led."""
-        self._expired: dict[Stamp, None] = {}
         self._now = self._began = self._pulsed = self._staffed_at = self._pressed_at = now
         self._unspent, self._shared_at = 0.0, now
         self._unsaved_since = math.inf
@@ -120,7 +113,6 @@ class Scheduler:
                 self._note(worker)
         if is_first:
             self.roster.inherit(changes.roster)
-            self._listed_up_to = changes.lease_epoch
         self.backlog.update(changes, now)
         for job_id, job in changes.jobs.items():
             if job is None:
@@ -132,7 +124,7 @@ class Scheduler:
             self.workers[stamp.worker] = WorkerRecord(stamp, now)
             self.workers.watch(self.workers[stamp.worker])
             self._unheard.add(stamp.worker)
-        self._listed.update(changes.leases)
+        self.leases.listed(changes.leases, changes.lease_epoch if is_first else 0)
         yield from self.searches.update(changes)
         self.informed = was_informed and not changes.fresh
         yield from self.searches.update_batches(changes)
@@ -147,17 +139,17 @@ class Scheduler:
         self._advance(now)
         stamp, worker = poll.stamp, self.workers.get(poll.stamp.worker)
         if self._ledger not in (None, poll.lead.ledger):  # What it saved would never arrive here.
-            self.unused[stamp.worker] = "wrong ledger", WorkerRecord(stamp, now, poll)
+            self.leases.unused[stamp.worker] = "wrong ledger", WorkerRecord(stamp, now, poll)
             return None, False
-        if self.informed and stamp.epoch <= self._listed_up_to and stamp not in self._listed:
+        if self.informed and self.leases.had_ended(stamp):
             self._fence(stamp)
-        if stamp.epoch <= self._fenced.get(stamp.worker, 0) or (worker and stamp.epoch < worker.stamp.epoch):
+        if self.leases.is_fenced(stamp) or (worker and stamp.epoch < worker.stamp.epoch):
             return None, False
         if worker is None or worker.stamp != stamp:
             worker = self._admit(stamp, worker)
         if (earlier := worker.poll) is None:
             worker.number = 0
-            self.unused.pop(worker.name, None)
+            self.leases.unused.pop(worker.name, None)
             self._unheard.discard(worker.name)
         if worker.brought is None:
             worker.brought = poll.shard[0]
@@ -194,7 +186,7 @@ class Scheduler:
             self.workers.to_visit.advance(worker.name, now + timing.LATE)
 
     def heard_outdated(self, stamp: Stamp, now: float) -> None:
-        self.unused[stamp.worker] = "old release", WorkerRecord(stamp, now)
+        self.leases.unused[stamp.worker] = "old release", WorkerRecord(stamp, now)
 
     def _admit(self, stamp: Stamp, earlier: WorkerRecord | None) -> WorkerRecord:
         self.lose(stamp.worker)
@@ -275,8 +267,7 @@ class Scheduler:
         self.searches.saved(news.decided, version)
         self._unsaved_since = math.inf
         self.roster.saved(news.roster)
-        for stamp in news.expired:
-            self._expired.pop(stamp, None)
+        self.leases.saved(news.expired)
 
     # What comes out
 
@@ -362,7 +353,7 @@ class Scheduler:
 
     def has_news(self, now: float) -> bool:
         due = self.searches.effort_is_due or now >= self._pulsed + timing.PULSE
-        return due or bool(self._expired) or self.searches.has_ready(now)
+        return due or bool(self.leases.expired) or self.searches.has_ready(now)
 
     def news(self, now: float) -> Report:
         """What the ledger should hear now. Call `saved` with it once it has."""
@@ -371,7 +362,7 @@ class Scheduler:
         staff = None if self._ledger is None else Staff(self.hosts, len(self.workers.fit))
         return Report(
             self.epoch,
-            tuple(self._expired),
+            tuple(self.leases.expired),
             records,
             tuple(decided),
             staff=staff,
@@ -425,11 +416,11 @@ class Scheduler:
 
     def _visit(self, worker: WorkerRecord) -> None:
         if worker.poll and self._now > worker.heard + timing.SILENT:
-            self.unused.setdefault(worker.name, ("silent", worker))
+            self.leases.unused.setdefault(worker.name, ("silent", worker))
             self.lose(worker.name)
         if self._now > worker.heard + timing.LEASE:
             self._fence(worker.stamp)
-            self._expired[worker.stamp] = None
+            self.leases.expired[worker.stamp] = None
             return
         if worker.name not in self.workers.usable:
             self._take_work(worker)
@@ -462,11 +453,7 @@ class Scheduler:
 
     def _tidy(self) -> None:
         now = self._now
-        self.unused = {
-            name: (why, worker)
-            for name, (why, worker) in self.unused.items()
-            if now < worker.heard + (timing.AWAY if why == "silent" else timing.SILENT)
-        }
+        self.leases.tidy(now)
         self.reservations.review(self.searches.is_searching, self.workers.lendable, now)
         for job_id in self.reservations.closed_jobs():
             if not self.hosting.proving(job_id):
@@ -479,7 +466,7 @@ class Scheduler:
 
     def _fence(self, stamp: Stamp) -> None:
         """Its next poll tells the worker that it needs a new lease, before it works in vain."""
-        self._fenced[stamp.worker] = max(stamp.epoch, self._fenced.get(stamp.worker, 0))
+        self.leases.fence(stamp)
         if (worker := self.workers.get(stamp.worker)) and worker.stamp.epoch <= stamp.epoch:
             self._dismiss(worker)
             self._unheard.discard(worker.name)
@@ -493,7 +480,9 @@ class Scheduler:
 
     def _take_work(self, worker: WorkerRecord) -> None:
         self._staffing.release(worker)
-        for job_id in list(worker.jobs):
+        for job_id, order in list(worker.jobs.items()):
+            if isinstance(order.job, TaskJob):
+                self.groups.lose(order.job)
             self.placing.take(worker, job_id)
 
 

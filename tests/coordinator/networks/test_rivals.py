@@ -5,15 +5,18 @@ from functools import cache
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import PRACTICE, LiveJob, ProveJob, ReproveJob, aim_of, task_id
+from rbfoundry.catalog.tables import Tables
 from rbfoundry.cluster.messages import Find
 from rbfoundry.coordinator import policy
 from rbfoundry.coordinator.networks.origins import MOST_PROOFS
 from rbfoundry.coordinator.networks.proofs import TOO_SLOW
 from rbfoundry.coordinator.networks.states import PHASES, State
+from rbfoundry.ledger.state import Transaction
 from rbfoundry.worker.pricing import Pricing
 from tests.catalog.bench import committee
 from tests.coordinator.for_networks import DEAR, GOOD, LOCAL, SLOW, WRONG, Networked, price
@@ -33,6 +36,8 @@ QUESTIONS = [
     question(max_sends=5, seconds=1),
     question(seconds=0, installed=(api.InstalledPlan(DEAR, LOCAL),)),
 ]
+TIMED_BUDGETS = [question(budget=price(DEAR) + more, seconds=2) for more in range(6)]
+"""The first plan that a search finds is over each of these budgets."""
 NUISANCES = [
     question(seconds=600),
     question(max_sends=4, seconds=600),
@@ -57,7 +62,8 @@ def alone(asked, is_bulk, disputed, workers):
 class Traffic:
     """Each answer is judged as it comes, against the same question alone after the same disputes."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, questions):
+        self.questions = questions
         self.random, self.events = Random(seed), Counter()
         self.world = Rivals(self.random.choice([1, 2, 4]))
         self.open, self.nuisances, self.disputed, self.answers = {}, [], set(), []
@@ -77,7 +83,7 @@ class Traffic:
         self.events[event] += 1
         engineer = random.choice(["ada", "bob", "cy"])
         if event == "ask":
-            asked, is_bulk = random.choice(QUESTIONS), random.random() < 0.4
+            asked, is_bulk = random.choice(self.questions), random.random() < 0.4
             self.open[world.send(name, asked, engineer, is_bulk)] = asked, is_bulk
         elif event == "nuisance":
             self.nuisances.append(world.send(name, random.choice(NUISANCES), engineer))
@@ -118,9 +124,9 @@ class Traffic:
                 assert got.warnings or not expected.warnings or prices(got) < prices(expected), name
 
 
-def traffic(seed):
+def traffic(seed, questions=QUESTIONS):
     """The nuisances stay until every other request has ended."""
-    run = Traffic(seed)
+    run = Traffic(seed, questions)
     for _ in range(16):
         run.step()
     deadline = run.world.now + 500
@@ -139,6 +145,10 @@ def test_rival_requests_get_what_each_gets_alone_through_cancels_disputes_and_re
     runs = [traffic(seed) for seed in range(first, first + 6)]
     events, outcomes = (sum(counts, Counter()) for counts in zip(*runs, strict=True))
     assert len(events) == 7 and outcomes["found"] >= 10 and outcomes["none-found"] >= 3
+
+
+def test_rival_budgets_on_the_clock_get_what_each_gets_alone():
+    assert sum(traffic(seed, TIMED_BUDGETS)[1]["found"] for seed in range(6)) >= 10
 
 
 def test_every_state_has_its_phase():
@@ -313,10 +323,11 @@ def test_an_old_answer_gets_its_live_run_when_a_new_request_brings_its_proof_bac
     assert world.request("first").plans[0].proof.live
 
 
+@pytest.mark.parametrize("over_budget", [[], [Findable(committee(8, core=5), TICK)]], ids=["none", "one"])
 @pytest.mark.parametrize("cause", ["other budgets", "restarts"])
-def test_a_timed_search_that_was_cut_into_pieces_finds_what_it_finds_alone(cause):
-    (world := Rivals(1)).findable = {None: [Findable(DEAR, 7.0)]}
-    budgets = range(9000, 9006 if cause == "other budgets" else 9001)
+def test_a_timed_search_that_was_cut_into_pieces_finds_what_it_finds_alone(cause, over_budget):
+    (world := Rivals(1)).findable = {None: [*over_budget, Findable(DEAR, 7.0)]}
+    budgets = range(price(DEAR), price(DEAR) + (6 if cause == "other budgets" else 1))
     names = [world.send(f"r{most}", question(seconds=10, budget=most), f"e{most}") for most in budgets]
     while world.request(names[0]).effort.seconds < 8:
         world.run(2)
@@ -330,3 +341,45 @@ def test_a_timed_search_that_was_cut_into_pieces_finds_what_it_finds_alone(cause
 def test_a_request_ends_although_each_of_its_searchers_ends_early_with_a_find_that_fails(seconds):
     (world := Rivals(2)).findable = {None: [Findable(WRONG, 1.0, checked=False)]}
     assert world.answer_to(world.send("r", question(seconds=seconds)), 100).answer.outcome == "none-found"
+
+
+@pytest.mark.parametrize("fault", ["none", "all restart", "its worker restarts"])
+def test_a_timed_search_whose_last_turn_is_lost_finds_what_that_turn_would_have(fault):
+    (world := Rivals(1)).findable = {None: [Findable(DEAR, 4.75)]}
+    world.send("r", question(seconds=5))
+    world.run(4.25)
+    assert not world.request("r").plans
+    if fault == "all restart":
+        world.lose_all()
+    if fault != "none":
+        world.restart("w0")
+    assert prices(world.answer_to("r")) == [price(DEAR)]
+
+
+def as_saved_by_0_8(world, name, **fields):
+    """A coordinator takes over a request and a search that name no aims."""
+    tables = Tables(transaction := Transaction(world.ledger.table))
+    record = tables.requests[name]
+    if not record.closed:
+        tables.requests.put(name, replace(record, origins=replace(record.origins, aim=None)))
+    (problem_id,) = record.origins.by_problem()
+    tables.searches.put(problem_id, replace(tables.searches[problem_id], efforts={}, **fields))
+    world.ledger.table.write(transaction.changes)
+    world.lose_all()
+
+
+def test_the_clock_of_a_timed_request_runs_on_through_an_upgrade():
+    (world := Rivals(1)).findable = {None: [Findable(DEAR, TICK)]}
+    world.send("r", question(seconds=30))
+    world.run(25)
+    as_saved_by_0_8(world, "r")
+    assert 30 <= world.answer_to("r").effort.seconds < 32
+
+
+def test_a_search_that_an_earlier_release_gave_up_is_made_again_and_warns_nobody():
+    (world := Rivals(1)).findable = {None: [Findable(DEAR, TICK)]}
+    world.answer_to(world.send("old", question()))
+    as_saved_by_0_8(world, "old", given_up=(TOO_SLOW,))
+    world.findable = {None: [Findable(GOOD, TICK)]}
+    later = world.answer_to(world.send("later", question(seed=1), "bob"))
+    assert (prices(later), later.warnings) == ([price(GOOD)], ())

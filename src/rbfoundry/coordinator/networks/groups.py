@@ -14,6 +14,8 @@ import math
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice
 
+from msgspec.structs import replace
+
 from rbfoundry.catalog.atlas.problems import aim_began
 from rbfoundry.catalog.records import (
     Part,
@@ -83,9 +85,13 @@ class Groups:
             problem.settle(self.clock)
             search, share = problem.within(question), len(origins) / len(record.origins.each)
             began = aim_began(origins[0], search.effort) if inherited else search.effort
+            if record.origins.aim is None:  # Release 0.8.0 kept one clock, and one CPU time, for all limits.
+                waited = problem.record.effort.seconds - origins[0].began.seconds
+                began = replace(began, seconds=search.effort.seconds - waited)
             stake = Stake(
                 question, Goal.of(question), origins, share, problem, search, began, inherited, record.bulk
             )
+            stake.has_lost_a_turn = inherited and record.state == "searching" and stake.effort.cpu_seconds > 0
             group.stakes[problem_id] = problem.stakes[record.id] = search.stakes[record.id] = stake
             search.worth += share
         self._stir(record.id)
@@ -97,6 +103,8 @@ class Groups:
             ended = self.unsaved.get(problem_id)  # An earlier search of it is ahead of the ledger.
             progress = Progress(known := ended.record if ended else saved)
             progress.begin_generation(self.generation)
+            if known.given_up:  # Release 0.8.0 did not say for whom, or keep what was left out.
+                progress.change(given_up=(), aims={})
             progress.is_unsaved = ended is not None or progress.record != known
             self.searches[problem_id] = OriginSearch(problem_id, progress, self.clock)
         return self.searches[problem_id]
@@ -176,6 +184,12 @@ class Groups:
         self._adopted.add(job.id)
         for group in groups:
             self._review(group)
+
+    def lose(self, job: TaskJob) -> None:
+        """Its worker has gone. Another does the task again, but with new searchers."""
+        if (group := self.open.get(job.request)) and job.id in group.tasks:
+            for part in job.parts:
+                group.stakes[part.problem_id].has_lost_a_turn |= part.cpu_seconds > 0
 
     def reported(self, job: TaskJob | ProveJob, report: JobReport, worker: str) -> None:
         """A worker's job has advanced, or is done."""

@@ -122,6 +122,8 @@ class AimSearch:
     def note_age(self, age: float) -> None:
         if age > self.aim.oldest:
             self.progress.save_aim(self.name, replace(self.aim, oldest=age))
+        for stake in self.stakes.values():
+            stake.note_age(age)
 
     def ripen(self) -> None:
         """A default search that has a plan is over, for later requests too."""

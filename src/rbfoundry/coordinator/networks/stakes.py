@@ -54,6 +54,8 @@ class Stake:
     """Of its installed plans, and of the atlas's plans if it asks for no search."""
     given_up: list[str] = field(default_factory=list)
     """Why its own tasks were."""
+    has_lost_a_turn: bool = False
+    """Whether a fault may have taken a searcher just before it reported a plan, and none has lasted since."""
     _judged: tuple[Indexed | None, bool, bool] = None, False, False
     """The search's best plan when it was last looked at, with `is_met` and `is_content`."""
 
@@ -90,6 +92,10 @@ class Stake:
         has_stopped = is_last and not its_round.leader[1]
         if has_stopped or not policy.for_better_plan(search.aim, search.worth).left(search.aim):
             self.ripen()
+
+    def note_age(self, age: float) -> None:
+        """A searcher within its limits has had this much CPU time."""
+        self.has_lost_a_turn &= age < self._lifetime
 
     def ripen(self) -> None:
         if self.is_met and not (self.goal.first or self.goal.is_timed):
@@ -155,7 +161,7 @@ class Stake:
             seconds, cpu_seconds = self._time_left()
             if seconds > 0 or cpu_seconds > 0:
                 return State.ON_THE_CLOCK if seconds > 0 else State.SHORT_OF_CPU
-            return State.IN_PIECES if search.best is None and aim.oldest < self._lifetime else State.TIME_UP
+            return State.TIME_UP if self.is_met or self._has_lasted else State.IN_PIECES
         was_searched = aim.ripe or aim.cpu_seconds >= policy.PATIENCE_CPU
         if was_searched and not self.is_met and self.pricing is not Pricing.DONE and self.turns is Turns.NONE:
             return State.AWAITING_PRICES
@@ -165,7 +171,7 @@ class Stake:
             is_over = aim.ripe or not policy.for_better_plan(aim, search.worth).left(aim)
             return State.RIPE if is_over else State.IMPROVING
         if not patience.left(aim):
-            return State.IN_PIECES if aim.oldest < self._lifetime else State.SPENT
+            return State.SPENT if self._has_lasted else State.IN_PIECES
         return State.AWAITING_PROOF if self.is_bulk and self._has_plan_in_proof() else State.LACKING
 
     def need(self, state: State) -> Need | None:
@@ -195,8 +201,13 @@ class Stake:
     @property
     def _lifetime(self) -> float:
         """The CPU time that one searcher must have had, before the request may end without a plan."""
-        seconds = self.question.seconds
-        return min(policy.as_asked(seconds, False).cpu_seconds if seconds else math.inf, policy.PATIENCE_CPU)
+        seconds = self.question.seconds or math.inf
+        least = seconds if self.has_lost_a_turn else policy.as_asked(seconds, False).cpu_seconds
+        return min(least, policy.PATIENCE_CPU)
+
+    @property
+    def _has_lasted(self) -> bool:
+        return self.search.aim.oldest >= self._lifetime and not self.has_lost_a_turn
 
     def _time_left(self) -> policy.Allowance:
         """Of its `--time`. CPU time from before a dispute is no ground for `none-found`.
