@@ -1,14 +1,21 @@
 """Ordinary mistakes at the command line."""
 
+import resource
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from rbfoundry import api
+from rbfoundry.catalog import commands as c
 from rbfoundry.cli import commands
+from rbfoundry.cli.asking import finish
 from rbfoundry.cli.main import cli
+from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage.folder import format_ledger
+from tests.catalog.bench import Bench, evidence
 
 EASY = "--n", 5, "--fault", "crash:1", "--budget", 12, "--first"
 
@@ -64,3 +71,15 @@ def test_help_cuts_no_summary_short(name):
 def test_search_does_not_begin_if_its_answer_has_no_folder_to_go_to(tmp_path):
     ran = run("search", *EASY, "--data", tmp_path / "data", "--out", tmp_path / "missing" / "found.rbp")
     assert ran.returncode == 2 and "no folder" in ran.stderr and not (tmp_path / "data").exists()
+
+
+def test_an_answer_that_does_not_fit_on_the_disk_leaves_no_file(tmp_path):
+    (bench := Bench()).offer(evidence("bracha"))
+    bench.submit("r", seconds=0)
+    bench.do(c.Cancel("r", api.Engineer("ada")))
+    limits, request = resource.getrlimit(resource.RLIMIT_FSIZE), bench.request("r")
+    with pytest.raises(InputError, match="cannot create"), ExitStack() as restoring:
+        restoring.callback(resource.setrlimit, resource.RLIMIT_FSIZE, limits)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (20, limits[1]))
+        finish(request, False, tmp_path / "found.rbp")
+    assert not list(tmp_path.iterdir())

@@ -2,9 +2,10 @@
 
 Format 1 is from 0.1.0 (429ed82), format 2 from 0.2.0 (c3cf6a9), format 3 from 0.3.0 (7a4463d), format 4
 from 0.4.0 (4f8a40f), format 5 from 0.5.0 (b61f0fd), format 6 from 0.6.0 (e3a7204a), format 7 from 0.7.0
-(da520680), format 8 from 0.8.0 (ad3b774f) and format 9 from 0.9.0 (cc80bdd0). Each archive holds a backup,
-and the five folders as they were when their replicas were killed a little later, with the log ahead of the
-table. `answers.msgpack` has that release's answers to some queries on each.
+(da520680), format 8 from 0.8.0 (ad3b774f), format 9 from 0.9.0 (cc80bdd0) and format 10 from 0.10.0
+(28359c6f). Each archive holds a backup, and the five folders as they were when their replicas were killed a
+little later, with the log ahead of the table.
+`answers.msgpack` has that release's answers to some queries on each.
 """
 
 import asyncio
@@ -146,7 +147,7 @@ def test_it_gives_the_same_answers_and_goes_on(source, version, tmp_path):
     assert not list(data.rglob("set-aside-*"))
 
 
-@pytest.mark.parametrize("version", range(1, 10))
+@pytest.mark.parametrize("version", range(1, 11))
 @pytest.mark.parametrize("source", ["replicas", "backup"])
 def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(source, version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
@@ -182,7 +183,7 @@ def test_it_gives_the_same_answers_while_replicas_are_killed_in_mid_upgrade(sour
     assert not list(data.rglob("set-aside-*"))
 
 
-@pytest.mark.parametrize("version", range(1, 10))
+@pytest.mark.parametrize("version", range(1, 11))
 def test_an_upgraded_folder_that_has_lost_its_state_does_not_replay_the_old_log(version, tmp_path):
     with tarfile.open(DATA / f"ledger-format-{version}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")

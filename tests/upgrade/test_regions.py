@@ -1,9 +1,12 @@
 """No verdict of 0.8.0 is served for a network whose regions now take routes. See record_regions.py."""
 
 import lzma
+from contextlib import nullcontext
+from unittest.mock import Mock
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
 from rbfoundry import api
@@ -13,14 +16,22 @@ from rbfoundry.catalog.outdated import REASON
 from rbfoundry.catalog.records import CheckJob, LiveJob, ReproveJob, text_digest
 from rbfoundry.catalog.requests import batches, plan_answers, views
 from rbfoundry.catalog.tables import Tables
+from rbfoundry.cli.commands.protocols import export
 from rbfoundry.ledger.state import Transaction
+from rbfoundry.upgrade import UpgradingCatalog
 from rbfoundry.worker.jobs import audit_verdict
+from testbed.ledger.memory import MemoryLedger
 from tests.catalog.bench import Bench
+from tests.coordinator.for_networks import Networked
 from tests.upgrade.recorded import DATA
 
 
 class Upgraded(Bench):
     rows = msgspec.msgpack.decode(lzma.decompress((DATA / "catalog-regions-0.8.0.xz").read_bytes()))
+
+
+class UpgradedWorld(Networked):
+    rows = Upgraded.rows
 
 
 @pytest.fixture
@@ -91,11 +102,47 @@ def test_a_key_is_verified_for_an_unchanged_network_that_shares_it_with_a_change
     assert (report.standing, report.problem.faults) == ("verified", ("outage:1@hall",))
 
 
-@pytest.mark.xfail(strict=True, reason="its only verdict names the network whose meaning has changed")
 def test_a_key_that_an_unchanged_network_shares_with_a_changed_one_is_audited(bench):
     key = bench.request("hall").plans[0].key
     verdicts = bench.ask(c.ReadVerdicts(0, 100, "trusted")).verdicts
-    assert any(audit_verdict(position, record) for position, record in verdicts if record.key == key)
+    ((position, record),) = (saved for saved in verdicts if saved[1].key == key)
+    finding = audit_verdict(position, record)
+    assert finding.recheck.outcome == "verified"
+    bench.do(c.SaveAudit(bench.stamp, "background", position, position + 1, (finding,)))
+    assert bench.request("hall").plans and not bench.request("zone").plans
+    assert audit_verdict(position, replace(record, source=record.source.replace("all", "origin"))).flaw
+
+
+def test_a_key_that_an_unchanged_network_shares_with_a_changed_one_is_exported(bench, monkeypatch, tmp_path):
+    client = Mock(show=lambda key: bench.ask(c.ShowKey(key)))
+    monkeypatch.setattr(export, "consulted", lambda *_, **__: nullcontext(client))
+    ran = CliRunner().invoke(export.command, [bench.request("hall").plans[0].key, "--out", str(tmp_path)])
+    assert ran.exit_code == 0, ran.output
+    assert "outage:1@hall" in (readme := (tmp_path / "README.md").read_text()) and "@zone" not in readme
+
+
+@pytest.mark.parametrize("doubt", ["restore", "withdrawal"])
+def test_a_plan_that_an_unchanged_network_shares_with_a_changed_one_is_proved_again(doubt):
+    world = UpgradedWorld()
+    world.build, (plan,) = "today", world.request("hall").plans
+    for number in range(2):
+        build = world.request("hall").plans[0].proof.checker_build
+        world.do(c.Restored(f"backup{number}") if doubt == "restore" else c.Withdraw(build, "olga"))
+        world.build = f"build{number}"
+        assert not world.request("hall").plans
+        world.fail_over()
+        world.run(5)
+        assert [one.source for one in world.request("hall").plans] == [plan.source]
+        assert not world.request("zone").plans
+
+
+def test_nothing_is_served_under_the_old_meaning_before_the_first_command():
+    (ledger := MemoryLedger(UpgradingCatalog())).table.write(Upgraded.rows)
+    bench = Bench.__new__(Bench)
+    bench.ledger = ledger
+    assert (bench.ask(c.GetCheck("check")).state, bench.ask(c.GetCheck("check")).verdict) == ("queued", None)
+    for request in map(bench.request, ("zone", "open", "confirming")):
+        assert not (request.plans or request.history or any(front.plans for front in request.fronts))
 
 
 def test_a_batchs_cursor_from_before_the_upgrade_begins_again(bench):

@@ -1,7 +1,7 @@
 """An earlier release's entry writes today the rows that it wrote then, since it may have been acknowledged.
 
 testbed/upgrade/record_logs.py recorded the logs from 0.4.0 (4f8a40f), 0.5.0 (b61f0fd), 0.6.0 (e3a7204a),
-0.7.0 (da520680), 0.8.0 (ad3b774f) and 0.9.0 (cc80bdd0). They are never recorded again.
+0.7.0 (da520680), 0.8.0 (ad3b774f), 0.9.0 (cc80bdd0) and 0.10.0 (28359c6f). They are never recorded again.
 """
 
 import msgspec
@@ -53,7 +53,7 @@ def table_of(key: bytes) -> bytes:
     return key.partition(b"/")[0]
 
 
-@pytest.mark.parametrize("version", [4, 5, 6, 7, 8, 9])
+@pytest.mark.parametrize("version", [4, 5, 6, 7, 8, 9, 10])
 def test_the_logs_of_an_earlier_format_replay_to_the_same_answers_and_rows(version):
     logs = record_answers.logs(version)
     old_tables = {table_of(key) for *_, rows in logs for key in rows}

@@ -53,6 +53,7 @@ class Batch(Struct, frozen=True):
 
     `next` is the `after` that asks for the following page. The batch is `closed` if that would be empty, and
     no question is open. `delay` says what holds up the preparation of its questions, if that is a fault.
+    Its sender has announced `more` questions that have yet to arrive, and those would open it again.
     """
 
     id: str
@@ -64,6 +65,7 @@ class Batch(Struct, frozen=True):
     answers: tuple[BatchAnswer, ...] = ()
     next: str = ""
     delay: str | None = None
+    more: int = 0
 
 
 def batched_id(batch_id: str, index: int) -> str:

@@ -5,12 +5,14 @@ placements that they list, but not for the file that they name, so none is serve
 releases also did not say which build had worked out a request's bounds.
 """
 
+import json
 from contextlib import suppress
+from dataclasses import replace
 
-from rbfoundry.catalog.records import Meta, RequestRecord
+from rbfoundry.catalog.records import CheckRecord, Meta, RequestRecord
 from rbfoundry.core.adversary import Adversary, Faults
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.network_file import parse_network
+from rbfoundry.core.network_file import parse_network, parse_toml
 from rbfoundry.core.problem import Problem
 from rbfoundry.core.terms import FaultModel, parse_models
 
@@ -35,6 +37,28 @@ def is_outdated(checked: Faults, problem: Problem | None) -> bool:
     if problem is None or not isinstance(checked, Adversary) or _cuts_by_region(checked.models):
         return False
     return has_changed(problem.network_text, problem.faults)
+
+
+def as_it_was_read(problem: Problem) -> Problem:
+    """An outdated problem in today's words: each unit lists the nodes of the sites that it named."""
+    file = parse_toml(problem.network_text)
+    for domain, units in file["domains"].items():
+        listed = ([node for name in unit for node in file["sites"].get(name, [name])] for unit in units)
+        file["domains"][domain] = [unit for unit in listed if unit]
+    return replace(problem, network_text="".join(f"{key} = {_inline(file[key])}\n" for key in file))
+
+
+def _inline(value: object) -> str:
+    """As TOML, for the values that a network's file may hold."""
+    if isinstance(value, dict):
+        return "{" + ",".join(f"{json.dumps(key)}={_inline(one)}" for key, one in value.items()) + "}"
+    return f"[{','.join(map(_inline, value))}]" if isinstance(value, list) else json.dumps(value)
+
+
+def is_outdated_check(record: CheckRecord) -> bool:
+    """For one that was finished before the upgrade."""
+    question = record.job.question
+    return bool(record.body and question.network) and has_changed(question.network or "", question.faults)
 
 
 def is_outdated_request(record: RequestRecord) -> bool:

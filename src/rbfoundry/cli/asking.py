@@ -17,6 +17,7 @@ from rbfoundry.cli.terminal import print_json, printable, status_line
 from rbfoundry.client import Client
 from rbfoundry.core.errors import InputError
 from rbfoundry.explain import answers, steering
+from rbfoundry.system.durable import write_file
 
 EXIT_CODES = {"found": 0, "impossible": 10, "none-found": 20, None: 30}
 
@@ -149,13 +150,10 @@ def finish(request: Request, as_json: bool, out: Path | None = None) -> NoReturn
     """Print the answer, save its winner in `out`, and exit with its code."""
     answer = request.answer
     if out and answer and (answer.protocols or request.plans):
+        winner = answer.winner
+        data = winner.source.encode() if winner else msgspec.json.encode(answers.answer_json(request)) + b"\n"
         try:
-            with out.open("x", encoding="utf-8") as file:
-                file.write(
-                    answer.winner.source
-                    if answer.winner
-                    else msgspec.json.encode(answers.answer_json(request)).decode() + "\n"
-                )
+            write_file(out, data, replace=False)
         except OSError as error:
             raise InputError(f"cannot create {out}: {error.strerror}") from error
     if as_json:

@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -98,9 +99,15 @@ class Client(Session):
                 f"{len(questions):,} questions would pass the limit of {api.MAX_OPEN_REQUESTS_EACH:,} open "
                 "requests: add the rest to the batch as answers come"
             )
+        send = partial(self._call, "PUT", f"batches/{name}", api.Batch, held=timeouts.LEDGER_CALL)
         for part in _parts(questions, first):
             with naming("batch", name) if part.first > first else nullcontext():
-                saved = self._call("PUT", f"batches/{name}", api.Batch, part, held=timeouts.LEDGER_CALL)
+                try:
+                    saved = send(part)
+                except api.Overloaded:
+                    if part.first > first:  # Its readers must not wait for the rest.
+                        send(SentPart((), part.first))
+                    raise
         return saved
 
     def batch_page(self, batch_id: str, after: str = "", wait: float = 0) -> api.Batch:
@@ -112,13 +119,24 @@ class Client(Session):
         return self._send(call, lambda got: msgspec.json.decode(got.body, type=api.Batch))
 
     def answers(self, batch_id: str, after: str = "") -> Iterator[api.BatchAnswer]:
-        """A batch's answers as they come, until it is closed. After a dispute they all come again."""
+        """A batch's answers as they come, until it is closed. After a dispute they all come again.
+
+        It raises `api.Unavailable` if it has waited `patience` seconds only for parts that were announced.
+        """
+        since = time.monotonic()
         while True:
             with naming("batch", batch_id):
                 page = self.batch_page(batch_id, after, timeouts.LONGEST_POLL)
             yield from page.answers
-            if page.closed:
+            if page.closed and not page.more:
                 return
+            if page.answers or not page.closed:
+                since = time.monotonic()
+            elif time.monotonic() - since > self.patience:
+                raise api.Unavailable(
+                    f"batch {batch_id} was to get {page.more:,} more questions, which have not arrived: "
+                    "submit it again with the same id and questions, or cancel it"
+                )
             after = page.next
 
     def cancel_batch(self, batch_id: str) -> api.Batch:

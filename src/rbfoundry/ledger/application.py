@@ -6,7 +6,7 @@ Owns the contract only. The log never looks inside a command, a query or an answ
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
-FORMAT_VERSION = 10
+FORMAT_VERSION = 11
 """Of a ledger's folders and entries. It rises whenever a release changes what a command does."""
 MAX_COMMAND_BYTES = 8 << 20
 RESERVED_PREFIX = b"\x00"

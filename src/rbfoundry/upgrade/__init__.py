@@ -2,7 +2,7 @@
 
 Entries of formats 1 to 7 are applied by their releases' own rules (earlier/). All the rows are then converted
 in one write (rows.py), before any later command. A replica has that done by another process beforehand, and
-gets the same rows as if that command had done it. Formats 8 and 9 have today's rows, and the catalog applies
+gets the same rows as if that command had done it. Formats 8 to 10 have today's rows, and the catalog applies
 their entries: the few rules that have changed since ask `Tables.format`.
 """
 

@@ -19,7 +19,7 @@ from msgspec import msgpack, structs
 
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
-from rbfoundry.catalog.outdated import is_outdated
+from rbfoundry.catalog.outdated import as_it_was_read, is_outdated
 from rbfoundry.catalog.records import (
     AuditJob,
     CheckJob,
@@ -227,12 +227,16 @@ async def _audit(job: AuditJob, session: Session, offload: Offload) -> None:
 def audit_verdict(position: int, record: VerdictRecord) -> c.Finding | None:
     """Replay a failure, or decide a pass again. None for a failure that is as it says.
 
-    A verdict on an earlier reading of its network cannot be decided again, and is served to nobody.
+    A verdict on an earlier reading of its network is held to that reading, since it may serve another file.
     """
-    if is_outdated(record.model, record.plan.problem if record.plan else None):
-        return None
-    if flaw := admission.flaw_in_depth(record):
+    read, plan = record, record.plan
+    if plan and is_outdated(record.model, plan.problem):
+        read = structs.replace(record, plan=structs.replace(plan, problem=as_it_was_read(plan.problem)))
+    if flaw := admission.flaw_in_depth(read):
         return c.Finding(position, flaw=flaw)
-    return (
-        c.Finding(position, recheck_within(record, AUDIT_SECONDS)) if record.outcome == "verified" else None
-    )
+    if record.outcome != "verified":
+        return None
+    recheck = recheck_within(read, AUDIT_SECONDS)
+    if plan and recheck.plan:  # The ledger knows a verdict's re-checks by the network that it names.
+        recheck = structs.replace(recheck, plan=structs.replace(recheck.plan, problem=plan.problem))
+    return c.Finding(position, recheck)

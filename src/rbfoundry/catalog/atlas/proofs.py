@@ -4,10 +4,13 @@ A text has a proof only with the checker's pass and the re-checker's agreement o
 Whether a proof still stands is asked at every read, so a dispute, a withdrawal or a restore rewrites nothing.
 """
 
+from typing import Any
+
+from msgspec import Raw
 from msgspec.structs import replace
 
 from rbfoundry import api
-from rbfoundry.catalog.records import Evidence, PlanProof, ProofRecord, Text
+from rbfoundry.catalog.records import Evidence, ProofRecord, ProofStart, Text
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.catalog.verdicts import batches, standing
 from rbfoundry.catalog.verdicts.disputes import is_disputed
@@ -48,12 +51,12 @@ def is_discovered(tables: Tables, key: str) -> bool:
     return not entries or any(entry.discovered for entry in entries)
 
 
-def proof_stands(tables: Tables, proof: ProofRecord | PlanProof) -> bool:
+def proof_stands(tables: Tables, proof: ProofStart[Any]) -> bool:
     trusted = {proof.checker_build, proof.rechecker_build}.isdisjoint(tables.meta.withdrawn)
     return trusted and proof.era == tables.meta.restored_at and not is_disputed(tables, proof.key)
 
 
-def proof_of(tables: Tables, digest: str) -> PlanProof | None:
+def proof_of(tables: Tables, digest: str) -> ProofStart[Raw] | None:
     """The first that stands. A plan needs only one, since its digest names its faults too."""
     text = tables.plan_texts.get(digest)
     return next((proof for proof in text.proofs if proof_stands(tables, proof)), None) if text else None

@@ -1,7 +1,7 @@
 """Verdicts, re-checks, the proofs that they make, and the indexes of what is proven."""
 
 from dataclasses import replace
-from typing import Literal
+from typing import Generic, Literal, TypeVar
 
 from msgspec import Raw
 
@@ -17,6 +17,8 @@ Order = tuple[int, ...]
 """A plan's ranks, as places in the canonical order of its problem's nodes. No name is in it."""
 Costs = tuple[int, ...]
 """A protocol's messages and steps, or a plan's price, delay and most sends."""
+_Model = TypeVar("_Model")
+_Proof = TypeVar("_Proof")
 
 
 class Placed(Record, frozen=True):
@@ -82,11 +84,11 @@ class Evidence(Record, frozen=True):
     recheck: RecheckRecord | None
 
 
-class ProofRecord(Record, frozen=True):
-    """Both checkers agreed on a text. Nothing reads `body`, which is empty in all but the oldest rows."""
+class ProofStart(Record, Generic[_Model], frozen=True):
+    """The start of a `ProofRecord`. A plan's faults and network take most of the time to read it."""
 
     key: str
-    model: Faults
+    model: _Model
     messages: int
     steps: int
     states: int
@@ -94,40 +96,31 @@ class ProofRecord(Record, frozen=True):
     rechecker_build: str
     body: bytes
     era: float = 0.0
+
+
+class ProofRecord(ProofStart[Faults], frozen=True):
+    """Both checkers agreed on a text. Nothing reads `body`, which is empty in all but the oldest rows."""
+
     problem: Problem | None = None
     """For a plan, the network and the ranks in which it was proved."""
     order: Order = ()
     """Those ranks as its index has them, if the proof says."""
 
 
-class Text(Record, frozen=True):
+class _Text(Record, Generic[_Proof], frozen=True):
     """A discovered protocol's exact text, with every proof of it. It may have been `offered` instead."""
 
     source: str
-    proofs: tuple[ProofRecord, ...]
+    proofs: tuple[_Proof, ...]
     offered: bool = False
 
 
-class PlanProof(Record, frozen=True):
-    """The start of a `ProofRecord`. A plan's faults and network take most of the time to read it."""
-
-    key: str
-    unread_model: Raw
-    messages: int
-    steps: int
-    states: int
-    checker_build: str
-    rechecker_build: str
-    body: bytes
-    era: float = 0.0
+class Text(_Text[ProofRecord], frozen=True):
+    """With its proofs read whole."""
 
 
-class PlanText(Record, frozen=True):
-    """A `Text` as most readers of a plan need it."""
-
-    source: str
-    proofs: tuple[PlanProof, ...]
-    offered: bool = False
+class PlanText(_Text[ProofStart[Raw]], frozen=True):
+    """As most readers of a plan need it."""
 
 
 class ProtocolStart(Record, frozen=True):

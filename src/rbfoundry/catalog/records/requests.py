@@ -104,6 +104,8 @@ class BatchRecord(Record, frozen=True):
     size: int = 0
     answered: int = 0
     cancelled: bool = False
+    more: int = 0
+    """The questions that its last part has announced."""
 
 
 class Aim(Record, frozen=True):

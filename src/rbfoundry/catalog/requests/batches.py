@@ -86,6 +86,8 @@ def submit(tables: Tables, command: SubmitBatch) -> api.Batch:
         raise api.Conflict(f"batch {name} was cancelled, and takes no more questions")
     if new:
         jobs.require_slots(tables, record.engineer, len(new) + part.more)
+    if part.first + len(part.questions) >= record.size and not record.cancelled and tables.format >= 11:
+        record = replace(record, more=part.more)
     tables.batches.put(name, replace(record, size=record.size + len(new)))
     unprepared = [(index, question) for index, question, prepared in new if prepared is None]
     jobs.take_slot(tables, record.engineer, len(unprepared))
@@ -180,7 +182,7 @@ def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
     record = load(tables, name) if command.only_known else tables.batches.get(api.require_batch_id(name))
     record = record or BatchRecord(command.by.name)
     jobs.require_owner(command.by, record.engineer, f"batch {name}")
-    tables.batches.put(name, replace(record, cancelled=True))
+    tables.batches.put(name, replace(record, cancelled=True, more=0))
     unprepared = list(islice(tables.jobs.values(f"prepare/{name}/"), CANCELLED_AT_ONCE))
     for job in unprepared:
         if isinstance(job, PrepareJob):
@@ -194,8 +196,8 @@ def cancel(tables: Tables, command: CancelBatch) -> api.Batch:
 
 def _summary(tables: Tables, name: str) -> api.Batch:
     record = load(tables, name)
-    is_closed = record.answered == record.size
-    return api.Batch(name, record.engineer, record.size, record.answered, record.cancelled, is_closed)
+    flags = record.cancelled, record.answered == record.size
+    return api.Batch(name, record.engineer, record.size, record.answered, *flags, more=record.more)
 
 
 def position(tables: Tables, after: str) -> int:
@@ -213,7 +215,7 @@ def _lineage(tables: Tables) -> str:
 
 def has_news(tables: Tables, name: str, after: str) -> bool:
     record = load(tables, name)
-    return record.answered == record.size or position(tables, after) < record.answered
+    return record.answered == record.size + record.more or position(tables, after) < record.answered
 
 
 def read(tables: Tables, query: GetBatch) -> api.Batch:

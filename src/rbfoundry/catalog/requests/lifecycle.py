@@ -119,6 +119,12 @@ def _index_in_batch(record: RequestRecord) -> int:
     return int(record.id.rpartition(".")[2])
 
 
+def _require_own_id(tables: Tables, command: Submit) -> None:
+    name, _, index = command.id.rpartition(".")
+    if index.isdigit() and (batch := tables.batches.get(name)) and batch.engineer != command.engineer:
+        raise api.Conflict(f"the id {command.id} is kept for a question of another engineer's batch")
+
+
 def note_end(tables: Tables, batch_id: str, index: int, refusal: str | None = None) -> None:
     """Put a question next in the order of its batch's answers."""
     batch = tables.batches[batch_id]
@@ -164,6 +170,8 @@ class Requests:
             if (earlier.engineer, earlier.question) != (command.engineer, question):
                 raise api.Conflict(f"the id {command.id} already names a different request")
             return earlier
+        if not batch and tables.format >= 11:
+            _require_own_id(tables, command)
         if command.origins and command.origins.build in tables.meta.withdrawn:
             command = replace(command, impossible=None, origins=plan_answers.without_bounds(command.origins))
         answers, number = answers_for(question), tables.counts.requests + 1

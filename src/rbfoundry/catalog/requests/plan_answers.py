@@ -172,10 +172,17 @@ def price_again(tables: Tables, record: RequestRecord) -> None:
 def order_pricing(tables: Tables, record: RequestRecord, origin: Origin, copy: Indexed) -> None:
     job_id = f"reprove/{name_of(origin.problem_id, copy.digest, copy.order)}"
     is_settled = tables.jobs.get(job_id) or tables.cancelled.get(task_id(job_id))
-    if proofs.proof_of(tables, copy.digest) and not is_settled:
+    if not is_settled and (proofs.proof_of(tables, copy.digest) or _needs_a_network(tables, copy.digest)):
         problem = ranked(record, replace(origin, plan=copy).ranks)
         enqueue(tables, ReproveJob(job_id, tables.plan_texts[copy.digest].source, problem, copy.order))
         tables.meta.review_again()
+
+
+def _needs_a_network(tables: Tables, digest: str) -> bool:
+    """Whether a plan can be proved again only on a request's, since that of its first proof is outdated."""
+    first = tables.texts[digest].proofs[0]
+    is_outdated = tables.format >= 11 and outdated.is_outdated(first.model, first.problem)
+    return is_outdated and not is_ruled_out(tables, first.key)
 
 
 def note_asked(tables: Tables, record: RequestRecord) -> None:

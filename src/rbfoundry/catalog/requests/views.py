@@ -24,8 +24,9 @@ _OWN_IF_CLOSED = "effort", "failures"
 
 def view(tables: Tables, fronts: Fronts, record: RequestRecord) -> api.Request:
     record, question = lifecycle.as_it_stands(tables, fronts, record), record.question
-    if record.closed and is_outdated_request(record):
-        record = plan_answers.without_plans(record)
+    if (record.closed or tables.format >= 9) and is_outdated_request(record):
+        # One that is open is shown as the first command after the upgrade will leave it.
+        record = plan_answers.without_plans(record if record.closed else replace(record, state="cancelled"))
     request = api.Request(
         **{name: getattr(record, name) for name in _OWN + _OWN_IF_CLOSED},
         offers=tuple(_offer_today(tables, result) for result in record.offers),

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog.atlas import proofs
 from rbfoundry.catalog.commands import CancelCheck, CheckListing, ListChecks, SaveCheck
+from rbfoundry.catalog.outdated import is_outdated_check
 from rbfoundry.catalog.records import (
     CheckJob,
     CheckNumber,
@@ -125,7 +126,8 @@ def is_doubted(tables: Tables, record: CheckRecord) -> bool:
 def view_check(tables: Tables, check_id: str) -> api.Check:
     record = load_check(tables, check_id)
     check = api.Check(check_id, record.job.engineer, record.job.question, record.state)
-    if not record.body or is_doubted(tables, record):
+    is_outdated = tables.format >= 9 and tables.meta.upgraded_at is None and is_outdated_check(record)
+    if not record.body or is_outdated or is_doubted(tables, record):
         return replace(check, state="queued") if record.body else check
     verdict = unpack_verdict(record.body)
     if verdict.outcome is not Outcome.INCONCLUSIVE and is_disputed(tables, record.key):

@@ -32,8 +32,5 @@ def _end_outdated_work(tables: Tables) -> None:
     for job in [job for job in tables.jobs.values() if isinstance(job, LiveJob | ReproveJob)]:
         if outdated.has_changed(job.problem.network_text, job.problem.faults):
             jobs.dequeue(tables, job.id)
-    done = (check for check in tables.checks.values() if check.body and check.job.question.network)
-    for check in [
-        c for c in done if outdated.has_changed(c.job.question.network or "", c.job.question.faults)
-    ]:
+    for check in list(filter(outdated.is_outdated_check, tables.checks.values())):
         checks.reopen_check(tables, check)

@@ -10,6 +10,7 @@ import click
 import msgspec
 
 from rbfoundry.api import Answer, Found, KeyReport, Request, SavedVerdict
+from rbfoundry.catalog.outdated import is_outdated
 from rbfoundry.cli.checking import signing
 from rbfoundry.cli.connect import cluster_options, consulted
 from rbfoundry.cli.files import PlanFile, fitting_plans, naming, read_plan_file, read_protocol
@@ -261,6 +262,8 @@ def _confirm_saved(text: str, report: KeyReport, seconds: float) -> _Result:
         text = checked if report.standing == "failed" else text
         verdict = confirm_saved(records[0].result(), checked, text, report.faults(), seconds)
         return _evidence(text, verdict, report)
+    if report.problem and is_outdated(records[0].result().faults, problem):
+        return _plan_evidence(text, report.problem, prove_plan(text, report.problem, seconds=seconds), report)
     result = confirm_saved_plan(records[0].result(), checked, problem, seconds)
     return _plan_evidence(checked, problem, result, report)
 
