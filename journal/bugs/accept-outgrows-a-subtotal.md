@@ -8,6 +8,6 @@ Rank 1. Found by reading the code of 0.10.0, and reproduced by its test.
 
 **Cause.** Only a range over all of the table's rows was taken for a total.
 
-**Fix.** Any range of several rows that reaches into the table must hold the new row, or the edit is left to the user. Only the user can tell which subtotal it belongs in.
+**Fix.** A formula that takes several rows of one of the table's columns, as a range or cell by cell, must take the new row, or the edit is left to the user. Only the user can tell which subtotal it belongs in.
 
-**Test.** The case `partly_counted` in tests/study/test_saving.py.
+**Test.** The cases `partly_counted` and `added_up` in tests/study/test_saving.py.

@@ -161,6 +161,10 @@ def partly_counted(book, *_):
     book.add_worksheet("Count").write_formula("A1", "=COUNTA(Controllers!$B$3:$B$5)", None, 3)
 
 
+def added_up(book, *_):
+    book.add_worksheet("Count").write_formula("A1", "=COUNTA(Controllers!B2,Controllers!$B$4)", None, 2)
+
+
 def totalled(_, controllers, __):
     titles = [{"header": one, "total_string": "Total" * (one == "Group")} for one in CONTROLLERS[0]]
     controllers.add_table("A1:D6", {"columns": titles, "total_row": True})
@@ -179,6 +183,7 @@ def narrow_filter(_, controllers, __):
         (numbered, ADD, "column E holds a formula, which a new row needs too"),
         (counted, ADD, "would leave out the new row 6"),
         (partly_counted, ADD, "would leave out the new row 6"),
+        (added_up, ADD, "would leave out the new row 6"),
         (totalled, ADD, "row 7 would stand outside the sheet's table"),
         (narrow_filter, "within 30 ms", "column E would stand outside the sheet's filter"),
         (lambda _, __, links: links.protect(), BUY, "is protected"),

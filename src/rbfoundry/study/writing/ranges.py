@@ -1,6 +1,7 @@
 """Lets a workbook's tables, filters, rules and names take in a sheet's new rows and columns."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from rbfoundry.fleet.sheets.workbook import area
 from rbfoundry.study.writing.cells import SheetEdit
 
 _RANGE = re.compile(r"(?:('(?:[^']|'')+'|[\w.]+)!)?(\$?[A-Z]{1,3}\$?\d+:\$?)([A-Z]{1,3})(\$?)(\d+)")
+
+_CELL = re.compile(r"(?<![\w$:])\$?[A-Z]{1,3}\$?\d+(?![\w:(!'])")
 
 
 class _Range(NamedTuple):
@@ -58,8 +61,11 @@ def grown_for_sorting(reference: str, edit: SheetEdit, what: str, has_total: boo
 
 def require_covered(formula: str, edit: SheetEdit, place: str, is_own: bool) -> None:
     """A formula over several of a table's rows may be a total in which a new one belongs."""
-    for one in _ranges(formula, edit, is_own):
-        for number, table in edit.tables.items():
-            covered = range(max(table.start, one.rows.start), min(table.stop, one.rows.stop))
-            if covered and len(one.rows) > 1 and number not in one.rows:
+    by_column = defaultdict[range, list[range]](list)
+    for one in _ranges(_CELL.sub(r"\g<0>:\g<0>", formula), edit, is_own):
+        by_column[one.columns].append(one.rows)
+    for number, table in edit.tables.items():
+        for parts in by_column.values():
+            within = {rows for rows in parts if rows.start < table.stop and table.start < rows.stop}
+            if sum(map(len, within)) > 1 and not any(number in rows for rows in parts):
                 raise InputError(f"the formula of {place} would leave out the new row {number}")
