@@ -43,4 +43,4 @@ A host that is lent and does not stay is no longer given up either. A worker tha
 The cost is that a check which is too large stays open if workers are removed without draining while it runs, or cannot be reached by the others. Its `delay` says so, and it can be cancelled.
 The tests are `test_a_check_waits_for_workers_that_are_away_for_over_ten_minutes` and the one after it in `tests/coordinator/sharing/test_reservations.py`, and `test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes`.
 
-Those counts later gave way to [a roster](check-forgets-long-absent-workers.md).
+Those counts later gave way to [a roster](check-forgets-long-absent-workers.md), and the wait to [room on disk](too-large-check-never-ends.md#in-0110).

@@ -5,7 +5,7 @@ import contextvars
 import os
 import signal
 import time
-from itertools import chain, repeat
+from itertools import chain, count, repeat
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -255,21 +255,33 @@ def test_a_director_lets_go_of_its_last_host_only_when_it_is_told_to(monkeypatch
     assert outcome(Recalling(), shards=1) == "verified"
 
 
-@pytest.mark.parametrize("hosts", [4, 20])
-@pytest.mark.parametrize("fills", [3, 4, 20])
-def test_a_host_that_does_not_stay_is_waited_for_however_long_that_takes(monkeypatch, hosts, fills):
-    names = tuple(f"host{number}" for number in range(hosts))
+@pytest.mark.parametrize(("hosts", "missing"), [(2, 1), (4, 1), (4, 2), (20, 1)])
+@pytest.mark.parametrize("fault", ["closed port", "left"])
+@pytest.mark.parametrize(("needed", "expected"), [(1, "verified"), (3, "inconclusive")])
+def test_a_check_ends_as_on_all_hosts_though_some_are_missing(
+    monkeypatch, hosts, missing, fault, needed, expected
+):
+    names = [f"host{number}" for number in range(hosts)]
 
-    class OneShort(Shards):
+    class Missing(Shards):
+        """The check needs the room of all its hosts, or three times that."""
+
+        calls = 0
+
         async def call(self, ask, *_):
-            return hosts if isinstance(ask, CountHosts) else list(names[: ask.most])
+            self.calls += 1
+            assert self.calls < 1000, "it waits for ever"
+            return hosts if isinstance(ask, CountHosts) else names[missing * (fault == "left") : ask.most]
 
-        async def check(self, *arguments, progress, **_):
-            progress(Progress(shards=hosts - 1, stayed=names[1:]))
+        async def check(self, *arguments, progress, stands_for=1, **_):
+            progress(Progress(shards=hosts - missing, stayed=tuple(names[missing:])))
+            self.endings = [Reason.MEMORY_LIMIT] * ((hosts - missing) * stands_for < needed * hosts)
             return await super().check(*arguments)
 
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
-    assert outcome(OneShort(*[Reason.MEMORY_LIMIT] * fills), shards=hosts) == "verified"
+    monkeypatch.setattr(proving.timing, "ASK_AGAIN", 0)
+    monkeypatch.setattr("rbfoundry.worker.borrowing.time", Mock(monotonic=count().__next__))
+    assert outcome(Missing(), shards=hosts) == expected
 
 
 def test_hosts_that_the_coordinator_takes_back_are_not_given_up_as_hosts_that_do_not_stay(monkeypatch):

@@ -8,6 +8,7 @@ import shutil
 from contextlib import closing
 from functools import partial
 from itertools import cycle
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from rbfoundry.catalog import commands as c
 from rbfoundry.check import check
+from rbfoundry.check.store import NO_MEMORY
 from rbfoundry.cluster.messages import CountHosts
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.model import Model
@@ -53,7 +55,6 @@ def test_a_check_ends_although_a_worker_dies_in_silence_before_the_last_loss_is_
     assert world.run().outcome is Outcome.VERIFIED
 
 
-@open_bug("too-large-check-never-ends")
 def test_a_check_that_is_too_large_ends_although_a_host_never_stays(monkeypatch):
     class OneShort:
         """Stands in for the coordinator and four hosts, of which the first has its shard port closed."""
@@ -65,7 +66,7 @@ def test_a_check_that_is_too_large_ends_although_a_host_never_stays(monkeypatch)
 
         async def check(self, hosts, protocol, model, *, progress, **_):
             self.tries += 1
-            expect(self.tries < 100, "it has filled the same three shards 99 times")
+            assert self.tries < 100, "it has filled the same three shards 99 times"
             progress(Progress(shards=3, stayed=tuple("bcd")))
             return verdict.doubted(Reason.MEMORY_LIMIT, "")
 
@@ -74,6 +75,23 @@ def test_a_check_that_is_too_large_ends_although_a_host_never_stays(monkeypatch)
     monkeypatch.setattr(proving, "RETRY_SECONDS", 0)
     prover = proving.Prover("worker", cluster, cluster, Offload())
     assert asyncio.run(prover.evidence(source("bracha"), model, None, shards=4)).verdict.outcome != "failed"
+
+
+@pytest.mark.parametrize(("reduce", "n"), [(Reduction.PLACEMENTS, 7), (Reduction.ORDER, 11)])
+async def test_a_host_that_stands_in_for_others_holds_their_states_in_files(tmp_path, monkeypatch, reduce, n):
+    ensure_credentials(tmp_path / "credentials")
+    protocol = parse(source("bracha"), model := Model(n, liars=2))
+    credentials, timing = Credentials(tmp_path / "credentials", Role.WORKER), Timing(gather=30.0)
+    with closing(ShardHost(credentials, max_bytes=1 << 20, timing=timing, folder=tmp_path / "w")) as host:
+        direct = partial(host.check, [await host.start()], protocol, model, reduce=reduce)
+        assert (await direct()).reason is Reason.MEMORY_LIMIT
+        verdict = await direct(stands_for=64)
+        assert (verdict.outcome, verdict.states) == ("verified", check(protocol, model, reduce=reduce).states)
+        host.drop(host.shard[0])
+        host.drop("")
+        assert str(tmp_path) not in Path("/proc/self/maps").read_text()
+        monkeypatch.setattr(shutil, "disk_usage", Mock(return_value=Mock(free=0)))
+        assert (await direct(stands_for=65)).detail.endswith(NO_MEMORY)
 
 
 def test_a_director_that_is_lost_before_it_saves_the_verdict_costs_no_second_search():

@@ -4,6 +4,7 @@ from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
+from rbfoundry.check.spill import Spill
 from rbfoundry.core.accounts import Tally
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.verdict import Reason
@@ -33,10 +34,13 @@ class Counters(NamedTuple):
 
 
 class Room:
-    """The bytes that some stores may take between them, for their states and indexes."""
+    """The bytes that some stores may take between them, for their states and indexes.
 
-    def __init__(self, size: int) -> None:
-        self.size = min(size, _UNLIMITED)
+    With a `spill` those bytes are in files.
+    """
+
+    def __init__(self, size: int, spill: Spill | None = None) -> None:
+        self.size, self.spill = min(size, _UNLIMITED), spill
         self.native = ffi.new("int64_t *", self.size)
 
     @property
@@ -89,7 +93,11 @@ class Store:
     def __init__(self, space: Space, room: Room, max_states: int | None = None) -> None:
         self.space = space
         self.room = room
-        self.native = ffi.gc(ffi.new("Store *"), _free_store)
+        self.native = ffi.new("Store *")
+        if room.spill:  # Its blocks go with it, unless they are cleared sooner.
+            self.native.resize = room.spill.resize
+        else:
+            self.native = ffi.gc(self.native, lib.store_free)
         self.native.space = space.native
         self.native.room = room.native
         self.native.max_states = _UNLIMITED if max_states is None else min(max_states, _UNLIMITED)
@@ -142,7 +150,7 @@ class Store:
     def clear(self) -> None:
         """Give the states' memory back. The counters stay."""
         self.room.charge(-self.bytes_used)
-        _free_store(self.native)
+        lib.store_free(self.native)
         self.native.states = ffi.NULL, 0, 0
         self.native.slots, self.native.slot_mask, self.native.count = ffi.NULL, 0, 0
 
@@ -164,8 +172,3 @@ class Store:
     def _require_stored(self, low: int, high: int) -> None:
         if not 0 <= low <= high <= len(self):
             raise IndexError(f"positions {low} to {high}: expected 0 to {len(self)}")
-
-
-def _free_store(store: Any) -> None:
-    lib.free(store.states.bytes)
-    lib.free(store.slots)

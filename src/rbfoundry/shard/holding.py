@@ -45,6 +45,7 @@ class Holding:
     """Does nothing until it is given a plan. Without `checkpoints`, every range starts empty.
 
     A slice ends after `slice_states`, `slice_bytes` of successors or `slice_seconds`, whichever comes first.
+    Its states take `max_bytes` of memory, unless they have a `room` elsewhere.
     """
 
     def __init__(
@@ -57,9 +58,10 @@ class Holding:
         slice_bytes: int = SLICE_BYTES,
         slice_seconds: float | None = None,
         checkpoints: Checkpoints | None = None,
+        room: Room | None = None,
     ) -> None:
         self.space = space
-        self.room = Room(max_bytes)
+        self.room, self._max_bytes = room or Room(max_bytes), max_bytes
         self.partitions: dict[int, Partition] = {}
         self.violation: bytes | None = None
         self.checkpoints = checkpoints
@@ -164,7 +166,7 @@ class Holding:
         if self.checkpoints:
             self.checkpoints.follow(plan, self._incarnation, adopted)
         stores = {index: partition.store for index, partition in self.partitions.items()}
-        self._router = Router(plan, self.space.width, stores, self.room.size // 2 + 2 * SLICE_BYTES)
+        self._router = Router(plan, self.space.width, stores, self._max_bytes // 2 + 2 * SLICE_BYTES)
         self._start_some()
 
     def seed(self, partition: Partition) -> None:

@@ -45,6 +45,8 @@ class Job(msgspec.Struct, frozen=True):
     """As the director's sample chose them, which spares each shard a sample of its own."""
     owner: str = ""
     """Keeps two checks of one text apart."""
+    stands_for: int = 1
+    """Where workers are missing, each shard may hold the states of this many, and keeps them in files."""
 
     @property
     def name(self) -> str:
@@ -54,7 +56,7 @@ class Job(msgspec.Struct, frozen=True):
     @property
     def subject(self) -> str:
         """The name that it had before its orders were chosen, which may have taken a minute."""
-        return msgspec.structs.replace(self, orders=()).name
+        return msgspec.structs.replace(self, orders=(), stands_for=1).name
 
 
 class Stock(msgspec.Struct, frozen=True, array_like=True):

@@ -6,7 +6,7 @@ a checkpoint or empty. `Streams` explains how the counters then come out as if n
 
 from array import array
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableSequence
 from contextlib import contextmanager
 
 import msgspec
@@ -50,7 +50,7 @@ class Partition:
         self.store.native.generated_for = ffi.from_buffer("Tally[]", self.streams.generated)
         self.store.native.received_from = ffi.from_buffer("Tally[]", self.streams.received)
         self.arrivals, self.interior = Frontier(reserve), Frontier(reserve)
-        self.packed: list[bytes] = []
+        self.packed: MutableSequence[bytes | memoryview] = []
         self.packed_states = 0
         self._positions, self._offsets = array("q"), array("q", [0])
         """Where each slice of the border begins, in the unpacked store and along the border."""
@@ -125,7 +125,7 @@ class Partition:
         if not self.packed:
             return _compress(self.store.states(start, end)), end
         if not skipped:
-            return self.packed[number], end
+            return bytes(self.packed[number]), end
         return _compress(zstandard.decompress(self.packed[number])[skipped * self.store.space.width :]), end
 
     def books(self) -> bytes:
@@ -140,7 +140,7 @@ class Partition:
         )
         return _compress(msgspec.msgpack.encode(books))
 
-    def fill(self, chunk: bytes) -> int:
+    def fill(self, chunk: bytes | memoryview) -> int:
         """Add saved or packed states, which the kernel tallies afresh. Returns how many."""
         with self._uncounted():
             self.store.native.counters.stored = self._filled
@@ -165,7 +165,8 @@ class Partition:
         packed = [self.chunk(start)[0] for start in range(0, self.stored, CHUNK_STATES)]
         slices = zip(self._positions, self._offsets, self._offsets[1:], strict=False)
         border = b"".join(self.store.states(start, start + high - low) for start, low, high in slices)
-        self.packed, self.packed_states = packed, self.stored - self.border_states
+        self.packed = [*(spill.keep(packed) if (spill := self.store.room.spill) else packed)]
+        self.packed_states = len(self.store) - self.border_states
         self.store.clear()
         self.store.room.charge(sum(map(len, self.packed)))
         with self._uncounted():

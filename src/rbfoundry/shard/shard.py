@@ -10,7 +10,7 @@ from itertools import chain
 from typing import Self
 
 from rbfoundry.check.space import Space
-from rbfoundry.check.store import NO_MEMORY, StoreFullError
+from rbfoundry.check.store import NO_MEMORY, Room, StoreFullError
 from rbfoundry.shard.checkpoints import Checkpoints
 from rbfoundry.shard.holding import SLICE_BYTES, Holding
 from rbfoundry.shard.link import WINDOW, Link
@@ -108,8 +108,9 @@ class Shard:
         space: Space,
         timing: Timing,
         checkpoints: Checkpoints | None = None,
+        room: Room | None = None,
     ) -> Self:
-        """A shard whose states and unacknowledged batches together fit in about `max_bytes`."""
+        """A shard whose batches, and states unless they have a `room`, together fit in about `max_bytes`."""
         max_backlog = min(max_bytes // 8, MAX_BACKLOG_BYTES)
         slice_bytes = min(max_backlog, SLICE_BYTES)
         holding = Holding(
@@ -119,6 +120,7 @@ class Shard:
             slice_bytes=slice_bytes,
             slice_seconds=SLICE_SECONDS,
             checkpoints=checkpoints,
+            room=room,
         )
         return cls(check, incarnation, holding, timing, max_backlog)
 

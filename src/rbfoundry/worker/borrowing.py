@@ -20,6 +20,8 @@ WORTH_A_TRY = 0.9
 """With this share of the cluster, a check that has twice filled fewer hosts does not wait for the rest."""
 HOLD_OUT_SECONDS = 60.0
 """After this long it tries a smaller share. That doubles each time, so it cannot keep missing its turn."""
+STAND_IN_SECONDS = 120.0
+"""After this long it goes on with the hosts that it can get, whose disks stand in for the others."""
 CALL_SECONDS = 2.0
 
 
@@ -31,6 +33,9 @@ class Reservation:
         self.hosts: list[str] = []
         self.kept: list[str] = []
         """Those that have been lent to it all through the present try."""
+        self.stands_for = 1
+        """For how many hosts each has room in the present try."""
+        self.waits_for_all = True
         self._is_resting, self._hold_out = False, HOLD_OUT_SECONDS
 
     async def has_shards(self) -> bool:
@@ -52,7 +57,8 @@ class Reservation:
     async def borrow_more(self, hopeful: bool) -> None:
         """Waits for more hosts than it has kept, if there are more.
 
-        Unless `hopeful`, it first holds out for nearly all.
+        Unless `hopeful`, it first holds out for nearly all. Once it no longer `waits_for_all` it takes any,
+        and gives them more room between them than all would have had.
         """
         kept, since = len(self.kept), time.monotonic()
         while True:
@@ -60,11 +66,18 @@ class Reservation:
                 hopeful, self._hold_out = True, 2 * self._hold_out
             most = await self.most()
             least = max(min(kept + 1, most), 0 if hopeful else math.ceil(WORTH_A_TRY * most))
-            self.ask = replace(self.ask, least=least)
+            self.waits_for_all &= time.monotonic() - since < STAND_IN_SECONDS
+            self.ask = replace(self.ask, least=(least := least if self.waits_for_all else 1))
             if len(hosts := await self._call(self.ask) or []) >= least:
+                staying = max(len(set(hosts).difference(self.ask.shunned)), 1)
+                self.stands_for = 1 if self.waits_for_all or staying >= most else most // staying + 1
                 return self._begin_with(hosts)
             why = f"it needs {least} workers, and some are away or in other checks"
             await _wait(timing.ASK_AGAIN, f"{why}: see `rbfoundry status`")
+
+    async def has_had_all(self, stayed: Collection[str]) -> bool:
+        """Whether these hosts have had as much room as the check can ever have."""
+        return len(stayed) * self.stands_for >= await self.most()
 
     async def most(self) -> int:
         """The hosts that it can ever have."""

@@ -44,7 +44,7 @@ RECHECK_SECONDS = 600.0
 QUICK_SECONDS = 0.05
 """A short text is first proved for this long in the worker itself: a fork takes longer than its proof."""
 QUICK_FILLS = 2
-"""While hosts that are lent do not stay, a check rests after more fills in a row than this."""
+"""While hosts that are lent do not stay, a check does without them after more fills in a row than this."""
 RETRY_SECONDS, LONGEST_RETRY_SECONDS = 2.0, 60.0
 ALL_HOSTS = 4096
 MOST_PASSES = 64
@@ -188,7 +188,7 @@ async def _unless_refuted(
 class _Fills:
     """The tries of one check that ended with a full shard.
 
-    That says something of the protocol only if the check had all the hosts that it can have.
+    That says something of the protocol only if the check had the room of all the hosts that it can have.
     """
 
     def __init__(self, reservation: Reservation) -> None:
@@ -199,7 +199,7 @@ class _Fills:
     async def is_final(self, last: Progress) -> bool:
         """If not, it returns once it has the hosts for another try."""
         reservation, stayed = self._reservation, last.stayed if last.shards else self._reservation.kept
-        if len(stayed) >= await reservation.most():
+        if await reservation.has_had_all(stayed):
             return True
         self._count += 1
         if missing := set(reservation.kept) - set(stayed):
@@ -207,6 +207,7 @@ class _Fills:
         self._short = self._short + 1 if missing else 0
         if self._short > QUICK_FILLS:
             await self._rest(len(stayed))
+            reservation.waits_for_all = False
         await reservation.borrow_more(hopeful=self._count == 1)
         return False
 
@@ -386,7 +387,7 @@ class Prover:
             its_pace.progress, last = progress.to_json(), progress
 
         async def had_all(progress: Progress) -> bool:
-            return len(progress.stayed) >= await reservation.most()
+            return await reservation.has_had_all(progress.stayed)
 
         verdict = await self._host.check(
             lambda: reservation.hosts,
@@ -400,5 +401,6 @@ class Prover:
             even=bool(reservation.ask.shunned),  # Such a try may be its last, though it has not had all.
             had_all=had_all,
             appointment=its_pace.handed,
+            stands_for=reservation.stands_for,
         )
         return verdict, last

@@ -55,6 +55,8 @@ typedef struct {
     int64_t *room; /* the bytes left to all the stores that share it */
     Counters counters;
     Tally *generated_for, *received_from; /* by range; only in a sharded search */
+    /* If set, it takes the place of the heap. It resizes a block, adds zeros, and frees at a size of 0. */
+    void *(*resize)(void *block, size_t size);
 } Store;
 
 /* Precedes a state that travels. A range's tenure counts how often it has changed hands. */
@@ -123,6 +125,7 @@ int64_t space_estimate(const Space *space, int branch, uint32_t beam, uint64_t e
 bool space_attack(const Space *space, const uint8_t *state, Attack *attack);
 
 int store_insert(Store *store, const uint8_t *batch, size_t count);
+void store_free(Store *store);
 void store_seed(Store *store, Sink *sink);
 int store_expand(Store *store, uint64_t *next, uint64_t end, Sink *sink);
 int store_search(Store *store, Buffer *stack, uint64_t quota, double deadline, uint64_t *violating);

@@ -185,10 +185,10 @@ static inline void flip(uint8_t *state, Field field, uint32_t plane, Nodes nodes
 }
 
 /* Adds `size` bytes to a buffer and returns them, or NULL. A word may be written past their end. */
-static inline uint8_t *extend(Buffer *buffer, size_t size) {
+static inline uint8_t *extend_with(void *(*resize)(void *, size_t), Buffer *buffer, size_t size) {
     if (buffer->used + size + 8 > buffer->room) {
         size_t room = buffer->room + buffer->room / 4 + size + 1024;
-        uint8_t *grown = realloc(buffer->bytes, room);
+        uint8_t *grown = (resize ? resize : realloc)(buffer->bytes, room);
         if (!grown) return NULL;
         buffer->bytes = grown;
         buffer->room = room;
@@ -196,6 +196,10 @@ static inline uint8_t *extend(Buffer *buffer, size_t size) {
     uint8_t *added = buffer->bytes + buffer->used;
     buffer->used += size;
     return added;
+}
+
+static inline uint8_t *extend(Buffer *buffer, size_t size) {
+    return extend_with(NULL, buffer, size);
 }
 
 /* A state is at least a word wide. Its last word overlaps the one before. */

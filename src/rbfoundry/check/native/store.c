@@ -72,15 +72,29 @@ static inline void look_further(const Store *store, uint64_t hash) {
     }
 }
 
+static void release(const Store *store, void *block) {
+    if (!store->resize)
+        free(block);
+    else if (block)
+        store->resize(block, 0);
+}
+
+void store_free(Store *store) {
+    release(store, store->states.bytes);
+    release(store, store->slots);
+}
+
 /* Doubles the index. The old one goes before the new is used. */
 static bool grow_index(Store *store) {
     size_t width = store->space->width;
     uint64_t slots = store->slots ? store->slot_mask + 1ull : 0;
     uint64_t wanted = slots ? 2 * slots : 64;
     int64_t more = (int64_t)((wanted - slots) * sizeof(uint32_t));
-    uint32_t *fresh = wanted > 1ull << 32 || more > *store->room ? NULL : calloc(wanted, sizeof(uint32_t));
+    if (wanted > 1ull << 32 || more > *store->room) return false;
+    size_t size = wanted * sizeof(uint32_t);
+    uint32_t *fresh = store->resize ? store->resize(NULL, size) : calloc(size, 1);
     if (!fresh) return false;
-    free(store->slots);
+    release(store, store->slots);
     store->slots = fresh;
     store->slot_mask = (uint32_t)(wanted - 1);
     *store->room -= more;
@@ -106,7 +120,8 @@ static inline int admit(Store *store, const uint8_t *state, uint64_t hash, uint3
         add_to(&store->counters.duplicates, hash);
     } else {
         if (store->count >= store->max_states) return STATE_LIMIT;
-        uint8_t *place = *store->room < (int64_t)width ? NULL : extend(&store->states, width);
+        uint8_t *place =
+            *store->room < (int64_t)width ? NULL : extend_with(store->resize, &store->states, width);
         if (!place) return NO_MEMORY;
         copy_state(place, state, width);
         store->count++;

@@ -11,6 +11,8 @@ import shutil
 import time
 from pathlib import Path
 
+from rbfoundry.check.spill import Spill
+from rbfoundry.check.store import Room
 from rbfoundry.shard.messages import NAME_DIGITS
 
 SPARED_BYTES = 2 << 30
@@ -40,6 +42,10 @@ class Folder:
         self._measure()
         self.jobs[subject] = job
         return Files(self, self.path / subject, job)
+
+    def room(self, size: int) -> Room:
+        """For the states of a shard that stands in for others. They do not count toward `max_bytes`."""
+        return Room(size, Spill(self.path, SPARED_BYTES))
 
     def erase(self, subject: str) -> None:
         self.jobs.pop(subject, None)

@@ -28,6 +28,7 @@ from rbfoundry.check.space import Space
 from rbfoundry.core.accounts import Reduction
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.deadline import Deadline, TimeUpError
+from rbfoundry.core.errors import InputError
 from rbfoundry.core.protocol import Protocol
 from rbfoundry.core.verdict import Outcome, Reason, Verdict
 from rbfoundry.net.credentials import Credentials, Role
@@ -227,6 +228,7 @@ class ShardHost:
         even: bool = False,
         had_all: Callable[[Progress], Awaitable[bool]] | None = None,
         appointment: int = 0,
+        stands_for: int = 1,
     ) -> Verdict:
         """Direct a check on the hosts at `workers`, or take over the one that they are already running.
 
@@ -236,10 +238,11 @@ class ShardHost:
 
         Whether a shard fills depends on timing too, since ranges move to fast shards and late batches unpack
         finished ones. So it tries again with `even` shares, until a try stops about where an earlier one
-        did. It does not if it has not `had_all` the hosts that the caller could give it.
+        did. It does not if it has not `had_all` the hosts that the caller could give it. `Job` explains
+        `stands_for`, which only hosts with a folder can do.
         """
         deadline, current = Deadline(seconds), workers if callable(workers) else lambda: workers
-        draft = draft_job(protocol, model, reduce, owner)
+        draft = replace(draft_job(protocol, model, reduce, owner), stands_for=stands_for)
         afresh = partial(prepare, protocol, draft, len(current()), max_states, self._max_bytes, deadline)
         start = await self._found_or(draft, current, apart("check", afresh, Start))
         alone = _Alone(protocol, model, reduce, max_states, self._max_bytes, deadline)
@@ -284,7 +287,9 @@ class ShardHost:
             self._stirred.set()
         if not found.done():
             return preparing.result()
-        return Start(replace(draft, orders=found.result().job.orders), found.result().split)
+        running, split = found.result().job, found.result().split
+        stands_for = max(draft.stands_for, running.stands_for)
+        return Start(replace(draft, orders=running.orders, stands_for=stands_for), split)
 
     async def _direct(
         self,
@@ -344,8 +349,13 @@ class ShardHost:
         if space.exception():
             self._building = None
         saved = Checkpoints(self._folder.open(job.subject, job.owner), job.name) if self._folder else None
+        room = None
+        if job.stands_for > 1:
+            if self._folder is None:
+                raise InputError("it has no folder for the states of missing workers")
+            room = self._folder.room(job.stands_for * self._max_bytes)
         return Shard.within(
-            self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing, saved
+            self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing, saved, room
         )
 
     async def _sweep(self) -> None:
