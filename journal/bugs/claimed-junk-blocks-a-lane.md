@@ -8,6 +8,6 @@ Rank 1. Found by an independent test of the rules for liars, slow links and smal
 
 **Cause.** What no quorum holds is never vouched for or deleted. It made the history overfull, and the whole lane then waited for room.
 
-**Fix.** Claimed streams count only against further claims. Their room is still never given back, which is a known issue.
+**Fix.** A member saves only the digest that it pledges, and keeps the body in its bounded cache until a quorum has pledged the same. The first fix only kept claimed streams from barring others, and never gave their room back. A budget for each survivor was considered, but members that spend it on different streams would never make a quorum.
 
-**Test.** `what_a_lying_survivor_has_claimed_bars_no_later_batch` in `testbed/streams/cases/salvaging.py`, with its mutant. The rest is an expected failure in `tests/controller/streams/test_open_liars.py`.
+**Test.** `a_lying_survivors_claims_take_no_room_and_bar_no_later_batch` and `pledges_outlast_a_restart` in `testbed/streams/cases/salvaging.py`.

@@ -1,6 +1,6 @@
 # A liar that offers one slot at a time holds up a returning member's lane
 
-Status: open
+Status: fixed
 
 Rank 2. Found by an independent test of the rules for liars, slow links and small disks, on real processes.
 
@@ -8,6 +8,6 @@ Rank 2. Found by an independent test of the rules for liars, slow links and smal
 
 **Cause.** It needs the liar's offer for each such slot, and waits 20 seconds anew for each before it skips.
 
-**Fix.** None yet. One allowance for all slots would also run out for a slow correct holder, and turn a delay into a loss.
+**Fix.** The time that a peer's offers have taken is its debt, and each offered slot pays back an eighth of a second. One allowance for all slots would also run out for a slow correct holder, and turn a delay into a loss. A correct peer offers up to 256 slots at once, and so never has a debt. A Byzantine one must offer 80 slots for each 20 seconds that it takes.
 
-**Test.** An expected failure in `tests/controller/streams/test_open_liars.py`.
+**Test.** The first two cases of `testbed/streams/cases/sources.py`, with their mutants.

@@ -1,6 +1,6 @@
 # Two Byzantine members stop a running origin's confirmations
 
-Status: open
+Status: fixed
 
 Found by the review of the project's own records, where it was listed as a choice.
 
@@ -8,6 +8,6 @@ Found by the review of the project's own records, where it was listed as a choic
 
 **Cause.** `Opening._has_ended` gives up a ranked stream on one peer's word, if the other connected peers are a strong set. The second Byzantine member counts in that set, and then never lists the new stream.
 
-**Fix left to try.** Open no stream for a blank folder, or keep the old one until the new one is ranked.
+**Fix.** Where a quorum is no strong set, a ranked stream is never given up for a blank folder. That folder is a fault, so the proof does without its votes. It gets such broadcasts from offers, a few seconds late, until it is `up`. Asking for a strong set without any possible liars was the alternative, but a member that has died in silence still counts as connected for ten seconds.
 
-**Test.** `test_two_liars_do_not_make_a_running_origin_wait_for_an_attestation` in `tests/controller/streams/test_open_bugs.py` is expected to fail.
+**Test.** `two_liars_do_not_make_a_running_origin_wait_for_an_attestation` in `testbed/streams/cases/confirming.py`, with its mutant.

@@ -1,6 +1,6 @@
 # A member cannot start on a disk that another program has filled
 
-Status: open
+Status: fixed
 
 Found by the mending of [the damaged files that left no room](damage-leaves-no-room.md).
 
@@ -8,6 +8,6 @@ Found by the mending of [the damaged files that left no room](damage-leaves-no-r
 
 **Cause.** A start first moves the redo file's rows into the database, which must grow. The 32 MiB that a member leaves free for that are open to any other program.
 
-**Fix left to try.** Hold that reserve in a file, and give it up at a start.
+**Fix.** A file holds 8 MiB back, and a start deletes it if less than that is free. It is made again once 64 MiB are free. A program that goes on writing may still take that room before the member does.
 
-**Test.** `test_a_folder_opens_on_a_disk_that_another_program_has_filled` in `tests/controller/runtime/test_open_bugs.py` is expected to fail.
+**Test.** `tests/controller/runtime/test_full_disk.py`.

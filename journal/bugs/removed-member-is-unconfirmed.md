@@ -1,6 +1,6 @@
 # A removed member's alarm is `unconfirmed`, though every member has it
 
-Status: open
+Status: fixed
 
 Found by the simulator's seeds, 6 of 1,800.
 
@@ -8,6 +8,6 @@ Found by the simulator's seeds, 6 of 1,800.
 
 **Cause.** A member drains without waiting for verdicts if no strong set is in reach to rank its stream. After the closing it is told nothing that could confirm it.
 
-**Fix left to try.** Hold the closing open until the stream is ranked.
+**Fix.** A removed member drains only once each of its batches has a verdict. The rule that guessed whether one could come is gone, and so is the judge's excuse. Where a third or more may fail, the closing can now wait for an absent member or an `attest`, as any confirmation does. A Byzantine member can cause that wait, but it can already withhold its own signature.
 
-**Test.** `test_the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it` in `tests/controller/streams/test_open_bugs.py` is expected to fail.
+**Test.** `the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it` in `testbed/streams/cases/confirming.py`, with its mutant.

@@ -9,7 +9,7 @@ Among liars, `--close` may leave one holder of a confirmed broadcast, which is n
 | Believe only a batch's living origin | It loses the broadcasts of gone origins, and still splits |
 | Broadcast the old batches again in the new epoch | They would get new ids and versions, or need a new kind of batch |
 
-The chosen rule has two steps. A member holds the batch on a survivor's word, and vouches once a quorum of the present epoch holds the same one. A survivor's word counts only up to the counts in its first status after the closing, which each folder saves. Otherwise a survivor that turns later could add to the closed epoch with a gone member's stolen key.
+The chosen rule has two steps. A member pledges the slot to a batch on a survivor's word, and vouches once a quorum of the present epoch has pledged the same one. A survivor's word counts only up to the counts in its first status after the closing, which each folder saves. Otherwise a survivor that turns later could add to the closed epoch with a gone member's stolen key.
 
 A wrong guess was that the counts are known as soon as the survivor shows the closing. Two of 600 seeds with forced closings lost a broadcast, since the closing had deleted its stream as empty while the first count was on its way. Members now connect anew to the survivors, and take a whole status. A third seed had a survivor die, and the others waited for it before they skipped to the start of a trimmed history. It now gets 20 s, like any absent peer.
 

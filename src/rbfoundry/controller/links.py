@@ -60,7 +60,7 @@ class Links(Owner):
         self._dialled: dict[Channel, bytes] = {}  # until they have finished the handshake, with whom
         self._dialers: dict[bytes, asyncio.Task[None]] = {}
         self._paid_until: defaultdict[bytes, float] = defaultdict(float)
-        self._senders: set[bytes] = set()  # of the frames since the machine's last turn
+        self._senders = defaultdict[bytes, float](float)  # the seconds of their frames, since the last turn
         self._served_seconds = 0.0  # that have been charged for bytes since then
         self._earlier_traffic: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._queries = Queries()
@@ -117,10 +117,12 @@ class Links(Owner):
                 self._charge(key, len(frame) * _BYTE_SECONDS)
 
     def end_turn(self, seconds: float, *, has_delivered: bool) -> None:
-        """The peers whose frames led to a turn share its time. Delivering is paced by the rules instead."""
-        for key in () if has_delivered else self._senders:
-            self._charge(key, max(seconds - self._served_seconds, 0.0) / len(self._senders))
-        self._senders, self._served_seconds = set(), 0.0
+        """Peers share a turn's time as they shared that of its frames. Delivering is paced by the rules."""
+        total = sum(self._senders.values())
+        for key, part in () if has_delivered else self._senders.items():
+            self._charge(key, max(seconds - self._served_seconds, 0.0) * part / total)
+        self._senders.clear()
+        self._served_seconds = 0.0
 
     def hang_up(self, key: bytes) -> None:
         if (channel := self.channels.get(key)) is not None:
@@ -261,9 +263,9 @@ class Links(Owner):
         if channel.peer == MONITOR:
             return channel.close()
         began = time.thread_time()
-        self._senders.add(channel.peer_key)
         self._run(self._machine.receive, channel.peer_key, frame)
-        channel.pause_seconds = self._charge(channel.peer_key, time.thread_time() - began + _FRAME_SECONDS)
+        self._senders[channel.peer_key] += (seconds := time.thread_time() - began + _FRAME_SECONDS)
+        channel.pause_seconds = self._charge(channel.peer_key, seconds)
 
     def on_congestion(self, channel: Channel, is_congested: bool) -> None:
         if self.channels.get(channel.peer_key) is channel:

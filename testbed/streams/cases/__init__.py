@@ -8,7 +8,7 @@ from importlib import import_module
 _SUBJECTS = (
     *("catching_up", "changing", "confirming", "crash_loops", "floods", "forcing"),
     *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed", "shares"),
-    *("receipts", "salvaging", "saved_votes", "slow_members", "starts", "withholding"),
+    *("receipts", "salvaging", "saved_votes", "slow_members", "sources", "starts", "withholding"),
 )
 CASES = {
     name: case

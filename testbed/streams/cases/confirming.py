@@ -1,8 +1,16 @@
 """What `confirmed` promises, and what it waits for."""
 
+from rbfoundry.controller.streams import wire
 from testbed.streams import lies
-from testbed.streams.cases.stage import A_WHILE, all_data, is_confirmed, set_moods
-from testbed.streams.designs import EAGER, MAJORITY, RELAYED_TWICE
+from testbed.streams.cases.stage import (
+    A_WHILE,
+    SHARE,
+    all_data,
+    feign_a_blank_folder,
+    is_confirmed,
+    set_moods,
+)
+from testbed.streams.designs import EAGER, MAJORITY, RELAYED_TWICE, Design, mixed
 from testbed.streams.tap import is_data, is_offer, is_vote
 from testbed.streams.world import World
 
@@ -245,3 +253,71 @@ def health_names_whom_a_confirmation_waits_for_beside_a_liar_and_a_new_start():
     call = world.send("b", wait=3 * A_WHILE)
     assert world.who_has(call.payload) == "abce" and not is_confirmed(world, call)
     assert any(warning.endswith("c, d, f") for warning in world["b"].health().warnings)
+
+
+def two_liars_do_not_make_a_running_origin_wait_for_an_attestation():
+    """Three faults of nine. The six that are left can confirm in a stream that is ranked, but rank none."""
+    world = World()
+    world.design = Design(9, ("byzantine:2,crash:1",), (mixed(9, 2, 1),))
+    world.certify("abcdefghi")
+    for label in "hi":
+        world.corrupt(label)
+    world.rest()
+    assert is_confirmed(world, world.send("a", wait=A_WHILE))
+    world.kill("g")
+    world.run(A_WHILE)
+    world.drop(lambda sender, _, message: sender in "hi" and type(message) is wire.Listed)
+    feign_a_blank_folder(world, world["h"])
+    set_moods(world, lies.mute)
+    alarm = world.send("a", urgent=True, wait=3 * A_WHILE)
+    assert world.who_has(alarm.payload) == "abcdef"
+    assert is_confirmed(world, alarm)
+
+
+def the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it():
+    """After a's restart, c is away until a has drained."""
+    world = World.running("crash-3")
+    world.send("a", wait=1)
+    world.split("abd", "c")
+    world.restart("a")
+    alarm = world.send("a", urgent=True, wait=A_WHILE)
+    world.change("bcd")
+    world.run(A_WHILE)
+    world.split("bcd", "a")
+    world.run(A_WHILE)
+    world.mend()
+    world.run(3 * A_WHILE)
+    assert world.who_has(alarm.payload) == "abcd" and world["a"].run.exited
+    assert is_confirmed(world, alarm)
+
+
+def a_removed_member_that_a_liar_keeps_unranked_drains_once_it_is_attested():
+    """With the liar, the peers in reach would be enough to rank its stream. They never will."""
+    world = World.running("mixed-6", liars="f")
+    world.crash("e")
+    set_moods(world, lies.true, a=lies.unfinished)
+    world.restart("a")
+    alarm = world.send("a", urgent=True, wait=A_WHILE)
+    world.change("bcdfgh", via="b")
+    world.kill("h")
+    world.run(A_WHILE)
+    world.start("e")
+    world.run(6 * A_WHILE)
+    assert any(
+        "until it is attested" in each and "h" in each.split() for each in world["a"].health().warnings
+    )
+    world["a"].attest()
+    world.run(A_WHILE)
+    assert world["b"].health().closed == 2 and is_confirmed(world, alarm)
+
+
+def new_starts_do_not_let_an_origin_outrun_its_confirmations():
+    """Beside the dead g, the restarted e and f count as no holders. So the slow d is needed."""
+    world = World.running("three-crashes-7", share=SHARE)
+    world.kill("g")
+    world.restart("ef")
+    world.send("a", wait=A_WHILE)
+    world.slow_down("abcef", "d", 2 * world.limits.progress_bytes)
+    calls = [world.send("a", SHARE // 5, wait=0.01) for _ in range(30)]
+    world.run(A_WHILE)
+    assert all(is_confirmed(world, call) for call in calls)

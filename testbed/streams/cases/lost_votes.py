@@ -368,7 +368,7 @@ def a_liar_gives_one_member_the_body():
 
 def an_emptied_member_votes_in_new_streams_beside_a_silent_liar():
     """A liar that never answers keeps it blank, yet the origins' next broadcasts get its votes."""
-    world = World.running("mixed-6", liars="f")
+    world = World.running("two-liars-7", liars="g")
     for label in "ae":
         world.send(label, wait=1)
     set_moods(world, lies.mute)
@@ -377,7 +377,7 @@ def an_emptied_member_votes_in_new_streams_beside_a_silent_liar():
     world.send("a", wait=1)
     world.drop(lambda _, receiver, message: is_data(message) and not is_vote(message))
     call = world.send("a", confirm=True, wait=1)
-    assert world.who_has(call.payload) == "abcde" and is_confirmed(world, call)
+    assert world.who_has(call.payload) == "abcdef" and is_confirmed(world, call)
     world.rest()
 
 

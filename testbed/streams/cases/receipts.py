@@ -270,3 +270,37 @@ def copies_that_have_recovered_beside_an_absent_member_are_not_its_witnesses():
     world.restore("b", image)
     world.run(A_WHILE)
     assert had() == [DELIVERY, REPLAYED]
+
+
+def a_command_is_new_though_its_epoch_has_closed_without_one_member():
+    """b owes nothing, so it drains before it has fetched the command."""
+
+    def start_after_a_change(world, label):
+        world.kill("g")
+        world.change("abcdefh", gone="g", via="a")
+        world.run(A_WHILE)
+        world.drop(data_to(label))
+        world.start(label)
+        world.run(1)
+        assert world[label].health().closed == 2
+        world.drop(None)
+
+    for name in "two-liars-7", "three-crashes-7":
+        assert _is_new_after(World.running(name), start=start_after_a_change)
+
+
+def a_closed_epochs_command_is_not_new_while_those_with_its_receipt_may_all_have_failed():
+    """Only e, f and g have b's receipt. Two are removed, and e loses its folder together with b."""
+    world = World.running("three-crashes-7", source=EAGER)
+    _, had = _lose_a_run(world, "acdefg", "befg")
+    world.split("acdefg", "abcde")
+    world.restore("e")
+    world.change("abcde", "two-crashes-5", via="a")
+    world.drop(data_to("b"))
+    world.restore("b")
+    world.run(A_WHILE)
+    assert world["b"].health().closed == 2
+    world.run(A_WHILE)
+    world.restore("b")
+    world.rest()
+    assert had() == [DELIVERY, REPLAYED]

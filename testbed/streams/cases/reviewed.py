@@ -471,21 +471,6 @@ def a_closing_falls_between_a_listing_and_its_counts():
 # Changes.
 
 
-def a_silent_liar_does_not_keep_a_removed_member_from_draining():
-    """With the liar, the peers in reach would be enough to rank its stream. They never will."""
-    world = World.running("mixed-6", liars="f")
-    world.crash("e")
-    set_moods(world, lies.true, a=lies.unfinished)
-    world.restart("a")
-    assert world.send("a", urgent=True, wait=A_WHILE).id
-    world.change("bcdfgh", via="b")
-    world.kill("h")
-    world.run(A_WHILE)
-    world.start("e")
-    world.run(6 * A_WHILE)
-    assert world["b"].health().closed == 2
-
-
 def a_member_drains_only_once_its_marks_have_spread():
     """c has some batches but not their mark, and a only the mark. The newcomer needs two of one kind."""
     world = World.running("liar-4", liars="d", **CRAMPED)

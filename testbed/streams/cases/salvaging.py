@@ -79,7 +79,7 @@ def what_force_has_lost_is_reported_as_missed():
     """a's next batch names its predecessor. Then a, the only holder, dies before it has handed that on."""
     world, [lost, _] = _behind_b(0, 1)
     old = world.tap.stream_of(lost)
-    world.drop(lambda _sender, _receiver, message: is_offer(message) and _is_of(world, message, old))
+    world.drop(lambda sender, _, message: sender == "a" and is_offer(message) and _is_of(world, message, old))
     _force(world)
     later = world.send("a", wait=3 * A_WHILE)
     assert world.who_has(later.payload) == "abef" and not world.missed("b")
@@ -113,7 +113,7 @@ def a_lying_survivor_splits_nobody():
     world.run(1)
     _force(world)
     world.run(3 * A_WHILE)
-    assert all(payload_of(rivals[name]) in world[name].saved_bytes() for name in "bef")
+    assert all(rivals[name].digest in b"".join(world[name].store.rows.values()) for name in "bef")
     assert not any(payloads(world, name) for name in "bef")
 
 
@@ -152,7 +152,7 @@ def a_lying_survivor_makes_nobody_skip():
 
 
 def _beside_claimed_junk():
-    """The lying survivor b has e alone hold megabytes of the closed epoch."""
+    """The lying survivor b serves e alone megabytes of the closed epoch."""
     world = World.running("liar-4", liars="b", **CRAMPED)
     set_moods(world, lies.idle)
     liar = world["b"]
@@ -170,9 +170,9 @@ def _beside_claimed_junk():
     return world
 
 
-def what_a_lying_survivor_has_claimed_bars_no_later_batch():
+def a_lying_survivors_claims_take_no_room_and_bar_no_later_batch():
     world = _beside_claimed_junk()
-    assert world["e"].machine.history.kept > 2 * (SHARE + wire.MAX_BODY_BYTES)
+    assert any(world["e"].machine.context.pledges.values()) and world["e"].store.size < SHARE
     all_vote(world, batch := world["b"].forge(listed_stream(world, world["b"])), *["aef"] * 3)
     world.run(A_WHILE)
     assert world.who_has(payload_of(batch)) == "aef"
@@ -188,3 +188,81 @@ def false_predecessors_cost_bounded_memory():
         ghost = wire.Place(wire.Order(1, 10 + slot, bytes(wire.STREAM_ID_BYTES)), 1)
         all_vote(world, liar.forge(stream, slot, after=ghost), *["aef"] * 3)
     assert len(payloads(world, "a")) == 20 and len(world["a"].machine.salvaging._given_up_at) <= 8
+
+
+def _claim_and_serve_nothing(liar, stream):
+    """In each status, it says that it has a thousand batches of the stream."""
+
+    def bend(name, message):
+        if type(message) is wire.Complete:
+            liar.say(name, wire.Counts(stream, False, 1000, 1000))
+        is_its = getattr(liar.world.tap.header_of(message) or message, "stream", None) == stream
+        return None if is_its else message
+
+    liar.set_bend(bend)
+
+
+def a_survivor_that_serves_nothing_hides_no_loss():
+    """a's next batch names its predecessor, which only the liar claims once a is dead."""
+    world = World.running("two-liars-7", liars="g")
+    world.crash("b")
+    lost = world.send("a", wait=A_WHILE)
+    old = world.tap.stream_of(lost)
+    _claim_and_serve_nothing(world["g"], old)
+    world.kill("cdef")
+    world.start("b")
+    world.drop(lambda sender, _, message: sender == "a" and is_offer(message) and _is_of(world, message, old))
+    _force(world, "abghijk", "cdef")
+    later = world.send("a", wait=A_WHILE)
+    assert "b" in world.who_has(later.payload) and not world.missed("b")
+    world.kill("a")
+    world.run(6 * A_WHILE)
+    assert [(event.origin, event.count) for event in world.missed("b")] == [("a", 1)]
+
+
+def a_survivor_that_serves_nothing_hides_no_trimmed_history():
+    world = World.running("liar-4", liars="b", **CRAMPED)
+    calls = [world.send("a", SHARE // 8, wait=0.1) for _ in range(30)]
+    world.run(A_WHILE)
+    _claim_and_serve_nothing(world["b"], world.tap.stream_of(calls[0]))
+    world["b"].bend = lambda name, message, bend=world["b"].bend: (
+        None if type(message) is wire.Mark else bend(name, message)
+    )
+    _force(world)
+    world.run(6 * A_WHILE)
+    assert {world.who_has(call.payload) for call in calls[-5:]} == {"acdef"}
+
+
+def a_lone_holder_that_is_removed_hands_on_first():
+    """The next certificate comes before any batch has left a."""
+    world, calls = _behind_b(0, 2)
+    world.drop(lambda sender, _receiver, message: sender == "a" and is_offer(message))
+    _force(world)
+    world.run(A_WHILE)
+    world.change("befg", via="b")
+    world.run(A_WHILE)
+    world.rest()
+    assert {world.who_has(call.payload) for call in calls} == {"abcdefg"} and world["a"].run.exited
+
+
+def pledges_outlast_a_restart():
+    """Each member has been served, and none has heard of another's pledge."""
+    world, calls = _behind_b(0, 2)
+    world.drop(lambda _sender, _receiver, message: type(message) is wire.Holds)
+    _force(world)
+    world.run(A_WHILE)
+    pledges = world["e"].machine.context.pledges
+    world.restart("bef")
+    assert any(pledges.values()) and world["e"].machine.context.pledges == pledges
+    world.rest()
+    assert {world.who_has(call.payload) for call in calls} == {"abcdef"}
+
+
+def a_slow_survivor_is_waited_for():
+    """Its batches take over a minute to arrive. None is reported as missed meanwhile."""
+    world, calls = _behind_b(40_000, 5)
+    _force(world)
+    world.slow_down("a", "bef", 5000)
+    world.send("a", wait=15 * A_WHILE)
+    assert {world.who_has(call.payload) for call in calls} == {"abcdef"}
+    assert not any(map(world.missed, "abef"))

@@ -1,9 +1,11 @@
 """Members behind slow links, and small disks. They cost time, and lose nothing that peers still have."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.reading import log
 from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, shrink_disk
 from testbed.streams.tap import is_offer
 from testbed.streams.world import World
@@ -194,3 +196,17 @@ def a_slow_link_that_many_origins_share_loses_nothing():
     world.run(30 * A_WHILE)
     world.mend()
     _has_all(world, calls)
+
+
+@patch.object(log, "KEPT_MISSED", 2)
+def reports_of_missed_ranges_are_pruned_with_the_history():
+    world, rows = World.running("crash-3", **CRAMPED), []
+    for _ in range(12):
+        world.crash("c")
+        world.run(A_WHILE)
+        for _ in range(12):
+            world.send("a", SHARE // 4, wait=0.1)
+        world.start("c")
+        world.run(A_WHILE)
+        rows.append(sum(key.startswith((b"Le", b"Lm")) for key in world["c"].store.rows))
+    assert len(world.missed("c")) == 12 and rows[-1] < rows[4] + 4

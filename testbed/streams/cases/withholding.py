@@ -260,6 +260,7 @@ def a_liars_false_counts_cost_no_later_tick():
     world.run(A_WHILE)
     assert len(world["a"].machine.context.streams) > 200
     with patch.object(Context, "sure_count", autospec=True, side_effect=Context.sure_count) as sure_count:
+        liar.say("a", liar.machine.statuses._standing)
         call = world.send("a", urgent=True, wait=1)
     assert world.who_has(call.payload) == "abc" and sure_count.call_count < 100
 

@@ -68,5 +68,4 @@ def _may_give_up(record, call, versions):
         or record.excuse(Excuse.WRITTEN_OFF, is_written_off)
         or record.excuse(Excuse.DRAINED_BY_ANOTHER_FOLDER, has_rival)
         or record.excuse(Excuse.OUTRUN, is_pushed_out(record, call, at, versions) and not is_calm)
-        or record.excuse(Excuse.REMOVED_UNRANKED, record.removed_at(label) <= min(at, ranked_at))
     )

@@ -31,9 +31,6 @@ class Excuse(Enum):
     )
     LONE_DELIVERY_OF_A_FAULT = "only lost folders have delivered a broadcast of an earlier epoch"
     REMOVED_DELIVERS_ALONE = "without `uniform`, only a removed member delivers, after its closing"
-    REMOVED_UNRANKED = (
-        "a removed member's broadcast is unconfirmed, since no strong set has ranked its stream"
-    )
     OUTRUN = "a broadcast is unconfirmed, since a share has followed it"
     LONE_ALARM_IS_REPLAYED = (
         "an alarm is `replayed`, as nobody in its emptied origin's quorum had met the reader"

@@ -48,17 +48,24 @@ def _judge_closing(record, rest, members):
 
 
 def _leaving_runs(record, rest, closed):
-    """Removed members that await a verdict, whose holders are new starts that no strong set has answered."""
+    """Removed members that await a verdict, which needs a strong set like that of any other member."""
     known = {run.label for run in rest.runs if run.has_met_a_strong_set or run.attested}
-    if has_a_strong_set(record, rest.runs, closed) or record.newest.faults.is_lasting(known):
-        return []
+    lacks_holders = not record.newest.faults.is_lasting(known)
     return [
         run
-        for run in rest.runs
+        for run in ([] if has_a_strong_set(record, rest.runs, closed) else rest.runs)
         if run.label not in record.newest.roster | record.newest.gone and not _is_attested(record, rest, run)
-        if any(call.confirmed_at == call.unconfirmed_at == inf for call in run.folder.calls)
-        if record.excuse(Excuse.WAITS_FOR_NEW_STARTS)
+        if any(
+            record.excuse(Excuse.WAITS_TO_RANK, not _is_ranked(record, call, run.folder.calls))
+            or record.excuse(Excuse.WAITS_FOR_NEW_STARTS, lacks_holders)
+            for call in run.folder.calls
+            if call.confirmed_at == call.unconfirmed_at == inf
+        )
     ]
+
+
+def _is_ranked(record, call, calls):
+    return any(other.confirmed_at < inf and record.share_a_stream(other, call) for other in calls)
 
 
 def has_a_strong_set(record, runs, closed):
@@ -117,7 +124,7 @@ def _judge_verdicts(record, rest, run, may_wait, lacks_holders):
     calls = [call for call in run.folder.calls if call.at <= rest.since]
     pending = [call for call in calls if call.confirmed_at == call.unconfirmed_at == inf]
     for call in pending:
-        is_ranked = any(other.confirmed_at < inf and record.share_a_stream(other, call) for other in calls)
+        is_ranked = _is_ranked(record, call, calls)
         waits = may_wait and (
             record.excuse(Excuse.WAITS_TO_RANK, not is_ranked)
             or record.excuse(

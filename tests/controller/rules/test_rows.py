@@ -19,7 +19,7 @@ def tables(store):
 
 
 def test_tables_are_distinct_and_leave_the_logs_letter_and_the_disks_alone():
-    assert len(TABLES) == 16 and not TABLES.keys() & {b"L", b"N", b"\0"}
+    assert len(TABLES) == 17 and not TABLES.keys() & {b"L", b"N", b"\0"}
 
 
 def test_a_delivered_batch_leaves_two_rows_and_its_instance_none():

@@ -1,16 +1,11 @@
 """Open bugs of the machine, which docs/known-issues.md lists. Each case passes without its trigger."""
 
-from rbfoundry.controller.streams import wire
 from testbed.streams import lies
 from testbed.streams.cases.stage import (
     A_WHILE,
     CRAMPED,
     SHARE,
-    feign_a_blank_folder,
-    is_confirmed,
-    set_moods,
 )
-from testbed.streams.designs import Design, mixed
 from testbed.streams.world import World
 from tests.controller.open_bugs import demand, with_control
 
@@ -41,46 +36,6 @@ def test_among_liars_an_emptied_member_recovers_beside_a_dead_peer(trigger):
     world.run(LONG)
     assert "a" in world.who_has(setting.payload)
     demand(state_of(world, "a") == "up", "a has the history, and is still a fault")
-
-
-@with_control("feigned-blank-stops-confirming")
-def test_two_liars_do_not_make_a_running_origin_wait_for_an_attestation(trigger):
-    """Three faults of nine. The six that are left can confirm in a stream that is ranked, but rank none."""
-    world = World()
-    world.design = Design(9, ("byzantine:2,crash:1",), (mixed(9, 2, 1),))
-    world.certify("abcdefghi")
-    for label in "hi":
-        world.corrupt(label)
-    world.rest()
-    assert is_confirmed(world, world.send("a", wait=A_WHILE))
-    world.kill("g")
-    world.run(A_WHILE)
-    world.drop(lambda sender, _, message: sender in "hi" and type(message) is wire.Listed)
-    if trigger:
-        feign_a_blank_folder(world, world["h"])
-    set_moods(world, lies.mute)
-    alarm = world.send("a", urgent=True, wait=LONG)
-    assert world.who_has(alarm.payload) == "abcdef"
-    demand(is_confirmed(world, alarm), "every correct member has the alarm, and it is not confirmed")
-
-
-@with_control("removed-member-is-unconfirmed")
-def test_the_last_alarm_of_a_removed_member_is_confirmed_if_every_member_has_it(trigger):
-    """After a's restart, c is away until a has drained."""
-    world = World.running("crash-3")
-    world.send("a", wait=1)
-    world.split("abd", "c")
-    world.restart("a" * trigger)
-    alarm = world.send("a", urgent=True, wait=A_WHILE)
-    world.change("bcd")
-    world.run(A_WHILE)
-    world.split("bcd", "a")
-    world.run(A_WHILE)
-    world.mend()
-    world.run(LONG)
-    assert world.who_has(alarm.payload) == "abcd" and world["a"].run.exited
-    assert min(alarm.confirmed_at, alarm.unconfirmed_at) <= world.now
-    demand(is_confirmed(world, alarm), "every member has the alarm, and it is `unconfirmed`")
 
 
 @with_control("streams-keep-rows-for-good")

@@ -11,6 +11,8 @@ it misleads ends beside it, so neighbours are checked too. A member that finds d
 empty folder named `damaged`. A read that merely failed looks the same, so its next start checks every row.
 Only if that fails too does it move the files in there, and begin with none. No start reads them again, so
 they are deleted if the disk has too little room for the history that replaces them.
+
+A start must write, and other programs may have filled the disk. So a file holds some room back for it.
 """
 
 import os
@@ -64,6 +66,7 @@ PRAGMA journal_size_limit = 33554432;
 _STATEMENT_ROWS = 256, 64, 16, 4, 1  # SQLite before 3.32 allows 999 variables in a statement
 _LOG_BYTES = 16 << 20
 _TIGHT_BYTES = 4 * _LOG_BYTES  # free on the disk
+_RESERVE, _RESERVE_BYTES = "room-to-start", 8 * CAPACITY  # the redo file's rows, in the log and again
 _CACHED_ROWS, _CACHED_BYTES = 4096, 512
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _LAST_RECORD = b"\0"  # the key of the mark and number of the last record that the database has
@@ -129,6 +132,8 @@ class Disk:
             raise InputError(f"{folder}: cannot open a controller's history there: {error}") from None
 
     def _open(self, path: Path, files: ExitStack) -> None:
+        if shutil.disk_usage(self._folder).free < _RESERVE_BYTES:
+            (self._folder / _RESERVE).unlink(missing_ok=True)
         if (self._folder / _DAMAGED).is_dir():
             self._examine(path)
         self._drop_damaged_files()
@@ -348,12 +353,23 @@ class Disk:
         """SQLite's log cannot use the database's free pages, so on a full disk it takes its room in time."""
         log = self._folder / f"{DATABASE}-wal"
         self._drop_damaged_files()
+        self._take_reserve()
         free = shutil.disk_usage(self._folder).free
         if free < _TIGHT_BYTES and 0 < (lacking := _LOG_BYTES - log.stat().st_size) < free - _LOG_BYTES // 2:
             with log.open("r+b") as file:
                 os.posix_fallocate(file.fileno(), 0, _LOG_BYTES)
             return free - lacking
         return free
+
+    def _take_reserve(self) -> None:
+        reserve = self._folder / _RESERVE
+        is_taken = reserve.exists() and reserve.stat().st_size >= _RESERVE_BYTES
+        if not is_taken and shutil.disk_usage(self._folder).free >= _TIGHT_BYTES:
+            with suppress(OSError):  # Another program may have been quicker.
+                reserve.touch(0o600)
+                with reserve.open("r+b") as file:
+                    os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
+                sync_path(reserve)
 
     def _write(self, rows: Rows) -> None:
         kept: list[bytes | int] = []  # keys, values and checksums in turn

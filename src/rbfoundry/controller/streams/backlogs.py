@@ -77,8 +77,19 @@ class Backlogs:
         self._slots, self._signed = self._slots + 1, self._signed + weight
 
     def advance(self, row: Row) -> None:
+        self._survey(row)
+        awaits_holders = row.at.judged < row.at.stable and self._expects_holders(row)
+        self.unstable.pass_to(row.at.judged if awaits_holders else row.at.stable)
+
+    def _expects_holders(self, row: Row) -> bool:
+        """New starts make a slot stable, but confirm nothing. No batch should grow old meanwhile."""
         context, epoch = self._context, self._context.entered
-        self.unstable.pass_to(row.at.stable)
+        peers = (peer for peer in epoch.bits if peer.link and self._is_in_step(peer))
+        admitted = [context.me, *(peer for peer in peers if peer.standing and peer.standing.is_admitted)]
+        return row.stream.ranked and not epoch.has_liars and epoch.is_lasting(epoch.mask(admitted))
+
+    def _survey(self, row: Row) -> None:
+        context, epoch = self._context, self._context.entered
         del self._steps[: self._step_of(row.at.low)]
         if epoch.has_liars and not epoch.has_brief_quorums:
             self._allowed = self._signed + context.share

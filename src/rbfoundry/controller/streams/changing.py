@@ -170,7 +170,7 @@ class Changing:
         context, folder, now = self._context, self._context.folder, self._context.entered
         if not folder.drained < folder.entered > folder.closed:
             return
-        if context.me not in now.bits and self._confirming.expects_verdicts():
+        if context.me not in now.bits and self._confirming.pending:
             return  # No peer answers a removed member after the closing.
         while self._owed_counts:
             row, count = next(iter(self._owed_counts.items()))
@@ -183,12 +183,21 @@ class Changing:
             self.take_drained(Drained.of(context.keys, now.certificate))
 
     def _debt(self, row: Row, count: int) -> int:
-        """Of a closed epoch a member owes what is stable, unless too few have it to convince the others."""
+        """Of a closed epoch a member owes what is stable, unless too few have it to convince the others.
+
+        After a forced closing one holder is enough, and a removed member may be the last.
+        """
         context, epoch = self._context, row.stream.epoch
         if epoch >= context.folder.closed:
             count = min(count, row.at.count) if epoch < context.folder.forgotten else count
             count = min(count, max(row.firm, row.at.signed)) if row.at.loose else count
             return count if context.me in context.epochs[epoch].bits else min(count, row.at.stable)
+        if (
+            context.me not in context.entered.bits
+            and context.me in context.survivors
+            and epoch < context.forced
+        ):
+            return min(count, row.at.count)
         earlier = (each for each in context.open_epochs() if each.number < context.entered.number)
         if context.trusted and all(peer.answered for each in earlier for peer in each.bits):
             counts, said = context.counts(row), row.said

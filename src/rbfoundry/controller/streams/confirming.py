@@ -68,15 +68,6 @@ class Confirming:
             for row in stream.rows:
                 context.mark_dirty(row)
 
-    def expects_verdicts(self) -> bool:
-        """Whether some batch has none, though the peers in reach are sure to confirm it."""
-        context = self._context
-        liars_can_stop_it = any(
-            each.has_liars and not each.has_strong_quorums for each in context.open_epochs()
-        )
-        can_rank = not (liars_can_stop_it or context.lacks_strong_set(context.connected()))
-        return any(row.stream.ranked or can_rank for row in self.pending)
-
     def abreast(self, stream: StreamState) -> list[Peer]:
         """The listers that are in this member's epoch."""
         context = self._context

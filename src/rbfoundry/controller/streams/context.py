@@ -52,12 +52,14 @@ class Context:
         self.lanes: dict[str, tuple[Lane, Lane]] = {}  # ordinary and urgent, by name
         self.streams: dict[bytes, StreamState] = {}
         self.claims: dict[bytes, dict[str, int]] = {}  # that `salvaging.py` has taken, by row and by name
+        self.pledges: dict[bytes, dict[int, bytes]] = {}  # the digests that it has chosen, by row and slot
         self.links: dict[Link, None] = {}
         self.busy_links: dict[Link, None] = {}
         self.dirty: dict[Row, None] = {}  # the rows whose rules must run
         self.untold: dict[Row, None] = {}  # the rows whose counts some peer has yet to be told
         self.uneven: dict[Row, None] = {}  # the rows in which members may differ, for health
         self.must_review = True  # the rules about epochs, peers and this member's own stream must run
+        self.is_recounted = True  # any row may have changed, and not only those that are dirty
         self._timers: dict[Row, float] = {}
         self._unsaved: dict[Row, None] = {}
         self._saved_folder = store.get(rows.FOLDER)
@@ -78,7 +80,12 @@ class Context:
                 epoch.seat(self.peers[key] if key else None for key in chain.seats(number))
         self.forced = max((each.number for each in chain if each.force), default=0)  # the latest that does so
         names = self.epochs[self.forced - 1].certificate.names if self.forced > 1 else ()
-        self.survivors = [self.peers[each.key] for each in chain.latest.members if each.name in names]
+        self._of_forced = [peer for peer in self.peers.values() if peer.name in names]
+
+    @property
+    def survivors(self) -> list[Peer]:
+        """Of the last forced closing. One that a later certificate removes stays one until it has drained."""
+        return [peer for peer in self._of_forced if peer.is_seated]
 
     def open_epochs(self) -> list[Epoch]:
         """With the coming ones."""
@@ -163,6 +170,9 @@ class Context:
 
     def salvageable(self, row: Row) -> int:
         return max(self.claimants(row).values(), default=0)
+
+    def pledged(self, row: Row, slot: int) -> bytes | None:
+        return self.pledges.get(row.key, {}).get(slot)
 
     def may_be_split(self, stream: StreamState) -> bool:
         """Whether its epoch was Byzantine and closed by force, so equal counts may hide other batches."""
@@ -264,7 +274,7 @@ class Context:
 
     def recount_all(self) -> None:
         """A row at rest costs next to nothing, so a connection does not hold up an alarm."""
-        self.must_review = True
+        self.must_review = self.is_recounted = True
         for stream in self.streams.values():
             for row in stream.rows:
                 row.stale, self.uneven[row] = True, None

@@ -1,6 +1,6 @@
 """One epoch's seats and protocols, and the four sets of members that the rules speak of."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import cached_property
 from itertools import repeat
 from typing import TypeVar
@@ -10,6 +10,7 @@ from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.wire import Place
+from rbfoundry.core.protocol import ranks
 
 Value = TypeVar("Value", int, Place)
 
@@ -63,6 +64,16 @@ class Epoch(Quorums):
         if self._placements:
             return any(self.may_all_fail(members & ~faulty) for faulty in self._faulty_sets)
         return members.bit_count() <= 2 * self._most_faults
+
+    def mask_of(self, names: Collection[str]) -> int:
+        return sum(1 << at for at, name in enumerate(self.certificate.names) if name in names)
+
+    def may_fail_before(self, other: "Epoch", names: set[str]) -> bool:
+        """Whether some of them may fail here, and all the rest there. Only a network tries every choice."""
+        own = self.certificate.names
+        placed = ({own[at] for at in ranks(faulty)} for faulty in self._faulty_sets)
+        choices = placed if self._placements else [set(sorted(names)[: self._most_faults])]
+        return any(other.may_all_fail(other.mask_of(names - faulty)) for faulty in choices)
 
     @cached_property
     def _faulty_sets(self) -> set[int]:

@@ -132,16 +132,13 @@ class Forgetting:
         return admits
 
     def _admits(self, row: Row) -> bool:
-        """What a survivor has made the member hold may never be deleted, so it bars only more of its kind."""
         if not self._is_overfull():
             return True
         context, lane, held = self._context, row.lane, row.at.held
         if self._history.kept > self._read_at + _UNREAD_BYTES // 2 and self.old_slots(row, held + 1) > held:
             context.wake(context.now + context.timing.save)
             return False
-        others = lane.rows.values() if context.claims and row.key not in context.claims else ()
-        claimed = sum(each.at.kept for each in others if each.key in context.claims)
-        return lane.kept - claimed <= 2 * (context.share + MAX_BODY_BYTES)
+        return lane.kept <= 2 * (context.share + MAX_BODY_BYTES)
 
     def _is_overfull(self) -> bool:
         return self._history.kept > min(self._disk[1], self._context.limits.history_bytes * _OVERFULL)
@@ -175,5 +172,6 @@ class Forgetting:
                     at.low = max(at.low, record.header.slot + 1)
                     if history.kept <= goal:
                         break
+                log.drop_missed(old[0].entry)
                 return True
         return False

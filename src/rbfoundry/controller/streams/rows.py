@@ -21,6 +21,7 @@ INSTANCE = b"I"  # stream, lane, slot: a `SavedInstance`
 OWN = b"O"  # digest: an `OwnBatch`
 OWED = b"Q"  # nothing: what the member `Owed` when it entered its epoch
 CLAIMS = b"H"  # number, name: the counts that this survivor of that forced closing had to hand on
+PLEDGES = b"G"  # stream, lane: by slot, the only batch that it will take on a survivor's word
 DUES = b"J"  # lane, name: the places in forcibly closed epochs that delivered batches have followed
 RECEIPT = b"T"  # nothing: its own `Receipt`
 KEPT = b"K"  # key: what it has `Kept` for that peer

@@ -80,7 +80,7 @@ class Rules:
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
-        self.salvaging = Salvaging(context, self.listing, self.log)
+        self.salvaging = Salvaging(context, history, self.listing, self.pulling, self.log)
         self.vouching = Vouching(
             context,
             history,
@@ -327,7 +327,8 @@ class Rules:
                 self._review()
             changed = self._advance_rows()
             self.salvaging.advance()
-            self.witnesses.advance(None if is_reviewed else changed)
+            self.witnesses.advance(None if context.is_recounted else changed)
+            context.is_recounted = False
             self.opening.advance()
             self.past.advance()
             self.receipts.advance(is_reviewed, self.past.is_admitted)

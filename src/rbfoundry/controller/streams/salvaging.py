@@ -2,7 +2,8 @@
 
 Such a *survivor* may be Byzantine, so its word is bounded twice. It counts only for the slots that it claimed
 when this folder first heard from it after the closing, so that no stolen key can add to a closed epoch later.
-And it only makes a member hold the batch. Members vouch once a quorum holds the same one, so none differ.
+And it only makes a member *pledge* the slot to that batch. Members vouch once a quorum has pledged the same
+one, so none differ. Until then only the digest is on disk, so a claim buys no room in the history.
 
 What a later batch names as its predecessor, and nobody hands on, is reported as missed.
 """
@@ -11,7 +12,9 @@ import msgspec
 
 from rbfoundry.controller.streams import rows
 from rbfoundry.controller.streams.batches import version
+from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.context import Context
+from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.listing import Listing
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.reading.log import Log
@@ -24,13 +27,18 @@ _Dues = list[tuple[Place, int]]  # each with the slot up to which it has been re
 
 
 class Salvaging:
-    def __init__(self, context: Context, listing: Listing, log: Log) -> None:
-        self._context, self._listing, self._log = context, listing, log
+    def __init__(
+        self, context: Context, history: History, listing: Listing, pulling: Pulling, log: Log
+    ) -> None:
+        self._context, self._history, self._listing = context, history, listing
+        self._pulling, self._log = pulling, log
         self._heard: set[tuple[int, str]] = set()  # the forcing certificate, and a survivor
         self._dues: dict[Lane, _Dues] = {}
         self._given_up_at: dict[tuple[Lane, Order], float] = {}  # unless somebody hands it on by then
         for key, data in context.store.scan(rows.CLAIMS):
             self._note(int.from_bytes(key[:4]), key[4:].decode(), msgspec.msgpack.decode(data, type=_Claims))
+        for key, data in context.store.scan(rows.PLEDGES):
+            context.pledges[key] = msgspec.msgpack.decode(data, type=dict[int, bytes])
         for key, data in context.store.scan(rows.DUES):
             self._dues[context.lanes[key[1:].decode()][key[0]]] = msgspec.msgpack.decode(data, type=_Dues)
 
@@ -67,6 +75,19 @@ class Salvaging:
         for key, count in claims.items():
             self._context.claims.setdefault(key, {})[name] = count
 
+    def pledge(self, row: Row) -> None:
+        """A member pledges one batch for each slot, so no two quorums pledge different ones."""
+        context, pledges = self._context, dict[int, bytes]()
+        while digest := self._choose(row, slot := row.at.count + len(pledges)):
+            pledges[slot] = digest
+        if pledges != context.pledges.get(row.key, {}):
+            context.pledges[row.key] = pledges
+            context.store.put(rows.PLEDGES + row.key, pack(pledges) if pledges else None)
+
+    def _choose(self, row: Row, slot: int) -> bytes:
+        held = self._history.held(row, slot).digest if slot < row.at.held else b""
+        return self._context.pledged(row, slot) or held or self._pulling.claimed(row, slot)
+
     # What is lost.
 
     def expect(self, lane: Lane, place: Place) -> None:
@@ -101,9 +122,10 @@ class Salvaging:
         return True
 
     def _is_coming(self, row: Row) -> bool:
+        """A survivor's bare claim is no reason to wait, unless the closed epochs' batches are arriving."""
         at, claims = row.at, self._context.claimants(row)
-        is_kept = (count > at.count and count > row.said[peer].low for peer, count in claims.items())
-        return at.done < max(at.count, row.ahead) or any(is_kept)
+        is_kept = any(count > at.count and count > row.said[peer].low for peer, count in claims.items())
+        return at.done < max(at.count, row.ahead) or (is_kept and self._pulling.skipping.is_salvaging)
 
     def _save(self, lane: Lane) -> None:
         key = rows.DUES + bytes([lane.urgent]) + lane.name.encode()

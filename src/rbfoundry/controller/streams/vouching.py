@@ -44,7 +44,7 @@ class Vouching:
         if is_due and not context.epochs[row.stream.epoch].has_liars:
             self._hold(row)
         if is_due and row.key in context.claims:
-            self._hold_claimed(row)
+            self._salvaging.pledge(row)
         self._voting.advance(row)
         if is_due:
             self._vouch(row)
@@ -124,15 +124,6 @@ class Vouching:
         while row.stream.epoch == context.entered.number and at.held < row.base + context.limits.slots:
             batch = next(iter(self._cache.at(row, at.held).values()), None)
             if batch is None or not self._may_hold(row, batch.header):
-                break
-            self._history.hold(row, batch)
-            self._cache.drop(row, batch.header.slot)
-
-    def _hold_claimed(self, row: Row) -> None:
-        """A member holds one batch for each slot, so no two quorums hold different ones."""
-        at = row.at
-        while batch := self._cache.at(row, at.held).get(self._pulling.claimed(row, at.held)):
-            if not self._may_hold(row, batch.header):
                 break
             self._history.hold(row, batch)
             self._cache.drop(row, batch.header.slot)

@@ -294,7 +294,7 @@ class Offers(InRow, frozen=True, tag=13):
 
 
 class Holds(Offers, frozen=True, tag=31):
-    """After a forced closing: the sender has these batches on disk, and does not yet vouch for them."""
+    """After a forced closing: the sender has pledged these batches, and does not yet vouch for them."""
 
 
 class Piece(_Message, frozen=True, tag=14):

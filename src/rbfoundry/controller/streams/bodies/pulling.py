@@ -32,7 +32,7 @@ class _Gap:
         self.source: Peer | None = None  # whose answer is under way
         self.asked: Peer | None = None  # the last source
         self.asked_at = -math.inf
-        self.asked_from = -1, -1  # the row's count and held slots at that time
+        self.asked_from = -1, -1  # the row's count, and its held or pledged slots, at that time
         self.credited = -1, 0  # the slot whose body has last earned time, and how many of its bytes
         self.served = 0  # the bytes that have earned the source time
         self.failures = 0  # since it last made progress
@@ -44,7 +44,7 @@ class Pulling:
         self, context: Context, cache: Cache, voting: Voting, forgetting: Forgetting, follows_offers: bool
     ) -> None:
         self._context, self._cache, self._voting = context, cache, voting
-        self._skipping = Skipping(context, forgetting)
+        self.skipping = Skipping(context, forgetting)
         self._follows_offers = follows_offers
         self._gaps: dict[Row, _Gap] = {}
         self._offers: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # only for rows that have a gap
@@ -53,6 +53,7 @@ class Pulling:
         self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
         self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
         self._fetched_at = -math.inf
+        self._piece_at: dict[Peer, float] = {}  # when each has last sent a part of any body
 
     @property
     def is_fetching(self) -> bool:
@@ -66,21 +67,24 @@ class Pulling:
     def on_offers(self, peer: Peer, row: Row, offers: Offers) -> None:
         if row in self._gaps and self._follows_offers:
             slots = (self._holds if type(offers) is Holds else self._offers).setdefault(row, {})
+            ahead = offers.digests[row.at.count - offers.start :] if offers.start <= row.at.count else []
+            if ahead and type(offers) is not Holds and peer not in slots.get(row.at.count, ()):
+                self.skipping.on_offered(row, peer, len(ahead))
             for slot, digest in enumerate(offers.digests, offers.start):
                 if 0 <= slot - row.at.count < MAX_PULL:
                     slots.setdefault(slot, {})[peer] = digest
             self._context.mark_dirty(row)
 
     def offered(self, row: Row, slot: int) -> bytes | None:
-        """The batch that an honest set offers, or after a forced closing, that a quorum holds."""
+        """The batch that an honest set offers, or after a forced closing, that a quorum has pledged."""
         offers = self._offers[row].get(slot, {}) if row in self._offers else {}
         for digest in dict.fromkeys(offers.values()):
             if self._context.is_honest(row.stream.epoch, (peer for peer in offers if offers[peer] == digest)):
                 return digest
-        if row.key in self._context.claims and (held := row.records.get(slot)):
+        if pledged := self._context.pledged(row, slot):
             holds, now = self._holds.get(row, {}).get(slot, {}) | offers, self._context.entered
-            alike = (peer for peer, digest in holds.items() if digest == held.digest)
-            return held.digest if now.is_quorum(now.mask([self._context.me, *alike])) else None
+            alike = (peer for peer, digest in holds.items() if digest == pledged)
+            return pledged if now.is_quorum(now.mask([self._context.me, *alike])) else None
         return None
 
     def claimed(self, row: Row, slot: int) -> bytes:
@@ -93,11 +97,12 @@ class Pulling:
         for words in self._offers, self._holds:
             if row in words:
                 words[row].pop(slot, None)
-        self._skipping.on_passed(row)
+        self.skipping.on_passed(row)
 
     def on_piece(self, peer: Peer, piece: Piece) -> None:
         context = self._context
         header, body = self._joiners[peer, bool(piece.header and piece.header.urgent)].add(piece)
+        self._piece_at[peer] = context.now
         if any(gap.source for gap in self._gaps.values()):  # An answer may wait behind any other body.
             self._fetched_at = context.now
         if (row := context.row(header.stream, header.urgent)) is None or header.slot < row.at.count:
@@ -106,7 +111,7 @@ class Pulling:
             self._allow_for(row, gap, peer, header, piece)
         if body is not None:
             context.check_header(row, digest := digest_of(header), header)
-            self._skipping.on_header(row, header)
+            self.skipping.on_header(row, header)
             self._cache.add(row, Batch(digest, header, body), digest == self.offered(row, header.slot))
 
     def _allow_for(self, row: Row, gap: _Gap, peer: Peer, header: Header, piece: Piece) -> None:
@@ -128,7 +133,7 @@ class Pulling:
         if slot == gap.credited[0] and (size := min(stop - gap.credited[1], len(piece.data))) > 0:
             gap.credited, gap.served = (slot, stop), gap.served + size
             self._fetched_at = context.now
-            self._skipping.on_bytes(row, peer, stop)
+            self.skipping.on_bytes(row, peer, stop, size)
             seconds = size * patience / context.limits.progress_bytes
             seconds *= context.entered.certificate.n if is_push else 1
             gap.due = min(gap.due + seconds, context.now + patience * context.timing.stall)
@@ -138,6 +143,8 @@ class Pulling:
         if gap and gap.source is peer:
             if context.now < gap.asked_at + context.timing.stall:
                 self._patience[row.lane] = max(self._patience.get(row.lane, 1) // 2, 1)
+            if context.entered.has_liars:  # It may have served just fast enough to count as progress.
+                self._rest(gap, peer)
             gap.source, gap.due = None, context.now + context.timing.retry * min(gap.failures + 1, 8)
             context.mark_dirty(row)
 
@@ -147,7 +154,7 @@ class Pulling:
                 gap.due = self._context.now
 
     def on_disconnect(self, link: Link) -> None:
-        self._skipping.on_disconnect()
+        self.skipping.on_disconnect()
         for urgent in (False, True):
             self._joiners[link.peer, urgent].on_disconnect()
         for row, gap in self._gaps.items():
@@ -158,7 +165,7 @@ class Pulling:
     def forget(self, stream: StreamState) -> None:
         for row in stream.rows:
             self._close(row)
-            self._skipping.proven.pop(row, None)
+            self.skipping.proven.pop(row, None)
 
     def _close(self, row: Row) -> None:
         self._gaps.pop(row, None)
@@ -185,8 +192,8 @@ class Pulling:
         self._leave_slow_origin(row, gap)
         if gap.asked is None and self._cache.at(row, at.count):  # The push has come, and the votes have not.
             gap.due = min(gap.due, context.now + context.timing.lag)
-        has_moved = gap.asked_at > -math.inf and gap.asked_from != (at.count, at.held)
-        if context.now >= gap.due or (has_moved and gap.source is None):
+        has_moved = gap.asked_at > -math.inf and gap.asked_from != self._reached(row)
+        if context.now >= self._due(gap) or (has_moved and gap.source is None):
             if gap.source:
                 self._give_up_on(row, gap, gap.source)
             gap.failures = 0 if has_moved or gap.asked_at == -math.inf else gap.failures + 1
@@ -195,11 +202,21 @@ class Pulling:
             if skip_to := self._skip_to(row):
                 self._close(row)
                 return skip_to
-            if self._is_in_vain(row, gap) and not self._skipping.is_waiting(row):
+            if self._is_in_vain(row, gap) and not self.skipping.is_waiting(row):
                 return 0
             self._ask(row, gap, min(max(count, held), at.count + MAX_PULL))
-        context.mark_dirty_at(row, gap.due)
+        context.mark_dirty_at(row, self._due(gap))
         return 0
+
+    def _due(self, gap: _Gap) -> float:
+        """A slow link explains a slow answer, but not a source that sends no part of any body."""
+        if gap.source is None:
+            return gap.due
+        heard_at = max(gap.asked_at, self._piece_at.get(gap.source, gap.asked_at))
+        return min(gap.due, heard_at + self._context.limits.silence_seconds)
+
+    def _reached(self, row: Row) -> tuple[int, int]:
+        return row.at.count, max(row.at.held, row.at.count + len(self._context.pledges.get(row.key, ())))
 
     def _leave_slow_origin(self, row: Row, gap: _Gap) -> None:
         """If every peer took long to get a body, its origin's link is slow. The first to have it is asked."""
@@ -223,10 +240,14 @@ class Pulling:
             held = min(max(each.slot for each in slots.waiting) + 1, row.base + self._context.limits.slots)
         return min(count, at.stable + self._context.limits.slots), held
 
-    def _give_up_on(self, row: Row, gap: _Gap, source: Peer) -> None:
+    def _rest(self, gap: _Gap, source: Peer) -> None:
         now = self._context.now
+        self._turns[source] = max(self._turns[source], now + _REST * (now - gap.asked_at))
+
+    def _give_up_on(self, row: Row, gap: _Gap, source: Peer) -> None:
         self._patience[row.lane] = min(2 * self._patience.get(row.lane, 1), _MOST_PATIENCE)
-        self._turns[source], gap.source = now + _REST * (now - gap.asked_at), None
+        self._rest(gap, source)
+        gap.source = None
         if source.link:
             source.link.say(Pull(row.stream.id, row.urgent, 0, 0, 0))
 
@@ -240,7 +261,7 @@ class Pulling:
         has_served = gap.asked in sources and not gap.failures and self._turns[gap.asked] <= context.now
         if has_served and gap.asked and not context.entered.has_liars:
             sources = [gap.asked]  # Its link's window has grown.
-        gap.asked_at, gap.asked_from, gap.credited = context.now, (at.count, at.held), (-1, 0)
+        gap.asked_at, gap.asked_from, gap.credited = context.now, self._reached(row), (-1, 0)
         gap.served = 0
         gap.asked = gap.source = min(sources, key=lambda peer: self._turns.get(peer, -math.inf), default=None)
         if gap.source is None:
@@ -262,10 +283,12 @@ class Pulling:
         for peer in dict.fromkeys([origin, *(() if is_enough and not gap.failures else asked)]):
             if peer.link and peer is not gap.source:
                 peer.link.say(Pull(stream.id, row.urgent, at.count, *span, 0, is_claimed))
+        if gap.failures:
+            self._ask_for_proof(row)
 
     def _ask_for_proof(self, row: Row) -> None:
         """The first batch that a survivor has kept shows how far the member may skip."""
-        proven = max(self._skipping.proven.get(row, 0), row.at.count)
+        proven = max(self.skipping.proven.get(row, 0), row.at.count)
         for peer, count in self._context.claimants(row).items():
             if peer.link and count and proven < (low := row.said[peer].low) < count:
                 peer.link.say(Pull(row.stream.id, row.urgent, low, low, low + 1))
@@ -283,7 +306,7 @@ class Pulling:
             if needed := self._voting.decision(row, slot) or self.offered(row, slot):
                 if needed not in cached and not (held and held.digest == needed):
                     return slot
-            elif slot >= at.held and not cached:
+            elif slot >= at.held and not (cached or self._context.pledged(row, slot)):
                 return slot
         return stop
 
@@ -309,7 +332,7 @@ class Pulling:
         if not offered and at.done == at.count and self._is_split(row) and self._context.hears_a_quorum():
             return at.count + 1
         offers = self._offers.get(row, {}).get(at.count, {})
-        return self._skipping.target(row, None if offered else offers)
+        return self.skipping.target(row, None if offered else offers)
 
     def _is_in_vain(self, row: Row, gap: _Gap) -> bool:
         """Whether all that could serve the next slot have been asked. One that gets it later will say so."""

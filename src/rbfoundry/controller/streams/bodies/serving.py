@@ -128,10 +128,14 @@ class Serving:
     def _offer(self, frame: Frame, row: Row, pull: Pull) -> None:
         at, stop = row.at, min(pull.stop, pull.start + MAX_PULL)
         if at.low <= pull.start:
-            held = range(max(pull.start, at.count), min(stop, at.held) if pull.asks_holds else 0)
-            for kind, slots in (Offers, range(pull.start, min(stop, at.count))), (Holds, held):
-                if digests := [self._history.held(row, slot).digest for slot in slots]:
-                    frame.add(kind(row.stream.id, row.urgent, slots.start, digests))
+            digests = [
+                self._history.held(row, slot).digest for slot in range(pull.start, min(stop, at.count))
+            ]
+            if digests:
+                frame.add(Offers(row.stream.id, row.urgent, pull.start, digests))
+            slots = range(max(pull.start, at.count), stop if pull.asks_holds else 0)
+            if digests := list(filter(None, (self._context.pledged(row, slot) for slot in slots))):
+                frame.add(Holds(row.stream.id, row.urgent, slots.start, digests))
 
     def frames(self, link: Link) -> Iterator[Frame]:
         """The ordinary lanes get as many as fill the window, so that slow ticks do not slow them."""

@@ -20,9 +20,11 @@ from rbfoundry.controller.storage.store import Store
 # Every key of the log and its readers begins with "L".
 _ENTRY = b"Le"  # the number of the entry's last event
 _LANE = b"Ll"  # whether it is urgent, and the origin's name
+_MISSED = b"Lm"  # the number of a `Missed` entry, which has no batch with which to be deleted
 _NOTE = b"Ln"  # a name
 
 _RECENT_ENTRIES = 96  # are also kept in memory
+KEPT_MISSED = 64  # entries, however old
 _MOST_MEETINGS = 32  # for each lane. Forgetting one can only turn a `Delivery` into a `Replayed`.
 
 Note = TypeVar("Note")
@@ -185,7 +187,9 @@ class Log:
         """`first` and `last` are versions. What was gone before this member joined is no loss."""
         if is_loss:
             self.note_loss()
-        return self._add(EventEntry(1, Missed(0, origin, max(count, 1), first, last)))
+        number = self._add(EventEntry(1, Missed(0, origin, max(count, 1), first, last)))
+        self._store.put(_MISSED + number.to_bytes(8), b"")
+        return number
 
     def add_archived(self, event: Delivery | Replayed | Missed, number: int, count: int = 1) -> None:
         """Keep an earlier release's event under its number, which must be above `last`.
@@ -200,6 +204,13 @@ class Log:
     def drop(self, last: int) -> None:
         """Delete the entry that ends with this event."""
         self._store.put(_ENTRY + last.to_bytes(8), None)
+
+    def drop_missed(self, before: int) -> None:
+        """Delete the oldest `Missed` entries below an event that has been pruned. The latest few stay."""
+        for key, _ in self._store.scan(_MISSED, limit=2 * KEPT_MISSED)[:-KEPT_MISSED]:
+            if int.from_bytes(key) < before:
+                self._store.put(_MISSED + key, None)
+                self._store.put(_ENTRY + key, None)
 
     def find(self, number: int) -> tuple[int, Entry] | None:
         """The first entry that has this event or a later one, with the number of its last."""

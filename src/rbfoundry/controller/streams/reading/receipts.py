@@ -23,7 +23,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.controller.streams.peers import Link, Peer
 from rbfoundry.controller.streams.state import Lane, Row
-from rbfoundry.controller.streams.wire import NOWHERE, Deposit, Kept, Place, Receipt, pack
+from rbfoundry.controller.streams.wire import MAX_COUNT, NOWHERE, Deposit, Kept, Place, Receipt, pack
 
 Places = dict[Lane, Place]
 
@@ -108,13 +108,26 @@ class Receipts:
         """Whether each quorum of the epoch has a witness that has neither lied nor forgotten."""
         context = self._context
         witnesses = [context.me, *(peer for peer, kept in self._heard.items() if kept.is_whole)]
-        if epoch.number < context.folder.closed:  # Its model may no longer hold.
-            names = {peer.name for peer in witnesses}
-            return names.issuperset(epoch.certificate.names) and not epoch.has_brief_quorums
+        sure = [peer for peer, kept in self._heard.items() if kept.is_sure]
+        if epoch.number < context.folder.closed:
+            return not epoch.has_brief_quorums and self._is_witnessed_still(epoch, witnesses, sure)
         if epoch.is_strong(epoch.mask(witnesses)) and not epoch.has_brief_quorums:
             return True
-        rest = epoch.everyone & ~epoch.mask(peer for peer, kept in self._heard.items() if kept.is_sure)
+        rest = epoch.everyone & ~epoch.mask(sure)
         return not epoch.has_liars and (rest == epoch.mask([context.me]) or not epoch.is_quorum(rest))
+
+    def _is_witnessed_still(self, closed: Epoch, witnesses: list[Peer], sure: list[Peer]) -> bool:
+        """A closed epoch's model may no longer hold. So the present one says which witnesses may fail."""
+        context, now = self._context, self._context.entered
+        names = {peer.name for peer in witnesses}
+        if names.issuperset(closed.certificate.names):
+            return True
+        if not any(each.has_liars for each in context.epochs.values() if each.number >= closed.number):
+            rest = closed.everyone & ~closed.mask_of({peer.name for peer in sure if peer in now.bits})
+            if not closed.is_quorum(rest):
+                return True
+        stayed = {peer.name for peer in witnesses if peer in now.bits}.intersection(closed.certificate.names)
+        return not (closed.may_fail_before(now, stayed) or now.may_fail_before(closed, stayed))
 
     def _has_waited(self) -> bool:
         context = self._context
@@ -190,8 +203,13 @@ class Receipts:
     def _become_whole(self, is_admitted: bool) -> None:
         """Without enough witnesses, an earlier run may have handed over all that a strong set shows."""
         context = self._context
-        if self._knows_past(context.folder.closed):
+        if self._knows_past(min(self._since, context.folder.closed)):
             self._is_whole = True
+        elif self._has_waited() and self._knows_past(context.folder.closed):
+            # Its witnesses will speak for the closed epochs too, so it tells them which it knows nothing of.
+            self._since = next(each for each in range(self._since, MAX_COUNT) if self._knows_past(each))
+            self._is_whole = True
+            self._write()
         elif is_admitted and self._has_waited():
             self._is_whole = True
             for row in (row for stream in context.streams.values() if stream.listed for row in stream.rows):

@@ -192,11 +192,13 @@ class Opening:
 
     def _has_ended(self, stream: StreamState, is_overtaken: bool) -> bool:
         folder, now = self._context.folder, self._context.entered
+        # Byzantine members can feign a blank folder, and then be missing from the next stream's strong set.
+        can_rank_anew = all(epoch.has_strong_quorums for epoch in self._context.open_epochs())
         unnamed = [
             peer
             for peer, blank in self._blanks().items()
             if blank not in stream.signed.blanks and self._reopenings[peer] < MOST_REOPENINGS
-            if not stream.ranked or self._can_rank_without(peer)
+            if can_rank_anew or not stream.ranked
         ]
         self.is_put_off = is_overtaken and bool(unnamed)
         unnamed = [] if self.is_put_off else unnamed
@@ -209,12 +211,6 @@ class Opening:
             self._open_at = self._opened_at + self._pause
             self._pause = min(2 * self._pause + _FIRST_PAUSE, self._context.timing.heartbeat)
         return stream.order < folder.rival
-
-    def _can_rank_without(self, peer: Peer) -> bool:
-        """A peer may feign a blank folder, so that the origin gives up a ranked stream."""
-        context = self._context
-        lacking = context.lacks_strong_set([each for each in context.connected() if each is not peer])
-        return all(epoch.has_strong_quorums for epoch in lacking)
 
     def _blanks(self) -> dict[Peer, bytes]:
         """Under crash faults nobody abstains, so no stream needs to name them."""

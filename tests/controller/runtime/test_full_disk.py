@@ -1,12 +1,10 @@
-"""Open bugs of the data folder, which docs/known-issues.md lists."""
+"""A data folder on a disk that another program fills."""
 
 import shutil
 import sqlite3
 from contextlib import closing
 
 from rbfoundry.controller.storage.disk import DATABASE, Disk
-from rbfoundry.core.errors import InputError
-from tests.controller.open_bugs import demand, with_control
 
 
 def fill_the_disk(monkeypatch, folder):
@@ -30,18 +28,13 @@ def fill_the_disk(monkeypatch, folder):
     monkeypatch.setattr(sqlite3, "connect", connect_without_room)
 
 
-@with_control("no-start-on-a-full-disk")
-def test_a_folder_opens_on_a_disk_that_another_program_has_filled(trigger, tmp_path, monkeypatch):
-    with closing(Disk(tmp_path)) as disk:
-        disk.put(b"row", value := bytes(100_000))
-        disk.commit()
-        disk.sync()
-    if trigger:
-        fill_the_disk(monkeypatch, tmp_path)
-    try:
-        disk = Disk(tmp_path)
-    except InputError as error:
-        demand("disk is full" not in str(error), error)
-        raise
-    with closing(disk):
-        assert disk.get(b"row") == value
+def test_a_folder_opens_on_a_disk_that_another_program_has_filled(tmp_path, monkeypatch):
+    for turn in range(2):  # The room is held back again once the disk has some.
+        with closing(Disk(tmp_path)) as disk:
+            disk.put(key := b"row %d" % turn, value := bytes(900_000))
+            disk.commit()
+            disk.sync()
+        with monkeypatch.context() as patch:
+            fill_the_disk(patch, tmp_path)
+            with closing(Disk(tmp_path)) as disk:
+                assert disk.get(key) == value
