@@ -88,17 +88,21 @@ def write_fleet(folder: Path, groups: int, seed: int, few_liars: bool = False) -
         asked = list(
             pool.map(partial(group_of, seed=seed, few_liars=few_liars), range(groups), designs, names)
         )
+    write_inventory(folder, asked)
+    return asked
+
+
+def write_inventory(folder: Path, asked: list[Group]) -> None:
     (folder / "networks").mkdir(parents=True)
     rows = [("Group", "Controller", "Network file", "Fault model", "Max delay (ms)", "IP address")]
     for number, group in enumerate(asked):
         (folder / (file := f"networks/{number}.toml")).write_text(group.network)
-        for at, name in enumerate(sorted(names[number].values()), 1):
+        for at, name in enumerate(sorted(group.problem().ranks), 1):
             address = f"10.{number // 250}.{number % 250}.{at}"
             rows.append((f"Group {number}", name, file, " or ".join(group.faults), group.max_delay, address))
     with (folder / "fleet.csv").open("w", newline="") as inventory:
         csv.writer(inventory).writerows(rows)
     (folder / "groups.json").write_bytes(msgspec.json.encode(asked))
-    return asked
 
 
 def sample(process: subprocess.Popen, folder: Path) -> None:
