@@ -17,6 +17,8 @@ from rbfoundry.system.pools import Pool, PoolFailed
 from rbfoundry.system.processes import STOP_SIGNALS
 
 MOST_MIB = 768
+NICE = 9
+"""A study's process yields the processor to its coordinator by this much, and its steps yield to it."""
 RETRY_SECONDS = 0.5
 INSTEAD = "Send less at a time, or use the study command, which has no such limit"
 

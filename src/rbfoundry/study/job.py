@@ -35,7 +35,7 @@ async def work(layout: Layout, seats: Seats, record: StudyRecord) -> None:
     """Returns once all its rows are saved. Raises InputError if the study has failed or the run is over."""
     catalog = CatalogClient(layout, Credentials(layout.credentials, Role.COORDINATOR))
     catalog.ledger.directory.learn(seats)
-    with closing(catalog.ledger), closing(Pool(min(usable_cores(), MOST_PROCESSES))) as pool:
+    with closing(catalog.ledger), closing(Pool(min(usable_cores(), MOST_PROCESSES), confined.NICE)) as pool:
         question = json.decode(await catalog.query(c.GetStudyQuestion(record.id)), type=StudyQuestion)
         run = _Run(catalog, pool, record)
         designs, notes = await run.compute(

@@ -1,7 +1,8 @@
-"""Keeps every open study running, each in a process of its own, for as long as this coordinator leads."""
+"""Runs the open studies, each in a process of its own, for as long as this coordinator leads."""
 
 import asyncio
 import logging
+import time
 from contextlib import closing, suppress
 from functools import partial
 
@@ -14,6 +15,7 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.seats import Seats
 from rbfoundry.net.layout import Layout
 from rbfoundry.study import confined
+from rbfoundry.study.places import Places
 from rbfoundry.system.pools import Pool, PoolFailed
 
 LOOK_SECONDS = 0.5
@@ -24,7 +26,7 @@ _log = logging.getLogger(__name__)
 
 
 async def supervise(coordinator: Coordinator) -> None:
-    runs, names = dict[str, asyncio.Task[None]](), list[str]()
+    runs, names, places = dict[str, asyncio.Task[None]](), list[str](), Places()
     async with asyncio.TaskGroup() as tasks:
         while True:
             if coordinator.scheduler is None:
@@ -33,9 +35,10 @@ async def supervise(coordinator: Coordinator) -> None:
             else:
                 with suppress(api.Unavailable):
                     names = await coordinator.catalog.query(c.ListOpenStudies(names), LOOK_SECONDS)
-            for name in [name for name, run in runs.items() if run.done() or name not in names]:
+            placed = places.deal(names, time.monotonic())
+            for name in [name for name, run in runs.items() if run.done() or name not in placed]:
                 runs.pop(name).cancel()
-            runs |= {name: tasks.create_task(_run(coordinator, name)) for name in names if name not in runs}
+            runs |= {name: tasks.create_task(_run(coordinator, name)) for name in placed - set(runs)}
 
 
 async def _run(coordinator: Coordinator, name: str) -> None:
@@ -54,7 +57,7 @@ async def _error_of_run(coordinator: Coordinator, record: StudyRecord) -> str | 
     """Trouble in the cluster is raised, since it is no result."""
     work = partial(_work, coordinator.layout, coordinator.catalog.ledger.directory.seats, record)
     try:
-        with closing(Pool(1)) as pool:
+        with closing(Pool(1, confined.NICE)) as pool:
             await confined.run(pool, work, "the study")
     except (c.Fenced, api.Unavailable, PoolFailed):
         raise

@@ -37,8 +37,9 @@ class PoolFailed(Exception):
 class Pool:
     """Up to `size` new interpreters, which start when they are needed and end with this process."""
 
-    def __init__(self, size: int) -> None:
-        self._turns = asyncio.Semaphore(size)
+    def __init__(self, size: int, nice: int = 0) -> None:
+        """Their priority is this process's, lowered by `nice`."""
+        self._turns, self._nice = asyncio.Semaphore(size), nice
         self._idle: list[_Process] = []
         self._busy: set[_Process] = set()
         self._is_closed = False
@@ -70,7 +71,7 @@ class Pool:
     async def _call(self, request: bytes) -> bytearray:
         if self._is_closed:
             raise PoolFailed("its processes were ended")
-        self._busy.add(process := self._idle.pop() if self._idle else _Process())
+        self._busy.add(process := self._idle.pop() if self._idle else _Process(self._nice))
         reply = None
         try:
             return (reply := await process.call(request))
@@ -121,13 +122,16 @@ class Background:
 
 
 class _Process:
-    def __init__(self) -> None:
+    def __init__(self, nice: int) -> None:
         self._loop = asyncio.get_running_loop()
         ours, theirs = socket.socketpair()
         with ours, theirs:
             self.child = spawn(_serve, str(theirs.fileno()), str(os.getpid()), keep=[theirs.fileno()])
             self._socket = socket.socket(fileno=ours.detach())
         self._socket.setblocking(False)
+        os.setpriority(
+            os.PRIO_PROCESS, self.child.pid, os.nice(0) + nice
+        )  # Its imports are most of the cost.
 
     async def call(self, request: bytes) -> bytearray:
         await self._loop.sock_sendall(self._socket, _framed(request))
