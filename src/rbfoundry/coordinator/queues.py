@@ -1,7 +1,8 @@
-"""The priority queue that lets the scheduler look only at what is next. Pure."""
+"""The priority queues that let the scheduler look only at what is next. Pure."""
 
 import heapq
 from collections.abc import Iterator
+from itertools import count, islice
 from typing import Any, Generic, TypeVar
 
 K = TypeVar("K", bound=str)
@@ -58,3 +59,35 @@ class KeyedQueue(Generic[K]):
         while self.ranks.get((top := self._heap[0])[1]) != top[0]:
             heapq.heappop(self._heap)
         return top
+
+
+class FairQueue(Generic[K]):
+    """Keys that fall due. Their owners take turns, so that nobody's key waits behind another's flood."""
+
+    def __init__(self) -> None:
+        self._due: dict[str, KeyedQueue[K]] = {}
+        self._owners, self._turns = KeyedQueue[str](), count()
+
+    def advance(self, owner: str, key: K, at: float) -> None:
+        self._due.setdefault(owner, KeyedQueue()).advance(key, at)
+        self._owners.advance(owner, (at, next(self._turns)))
+
+    def discard(self, owner: str, key: K) -> None:
+        if owner in self._due:
+            self._due[owner].discard(key)
+
+    def has_due(self, now: float) -> bool:
+        """It may also say so once for a key that was discarded."""
+        return bool(self._owners) and self._owners.lowest[0] <= now
+
+    def take(self, now: float) -> list[K]:
+        """Remove the next owner's earliest key that is due, if it has one."""
+        if not self.has_due(now):
+            return []
+        self._owners.discard(owner := self._owners.first)
+        taken = list(islice((due := self._due[owner]).take(now), 1))
+        if due:
+            self._owners.put(owner, (max(due.lowest, now), next(self._turns)))
+        else:
+            del self._due[owner]
+        return taken

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import cache
+from itertools import islice
 from random import Random
 
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from rbfoundry import api
 from rbfoundry.catalog import commands as c
 from rbfoundry.catalog.records import PRACTICE, LiveJob, ProveJob, ReproveJob, aim_of, task_id
+from rbfoundry.catalog.requests.origins import prepared_or_refused
 from rbfoundry.catalog.tables import Tables
 from rbfoundry.cluster.messages import Find
 from rbfoundry.coordinator import policy
@@ -383,3 +385,42 @@ def test_a_search_that_an_earlier_release_gave_up_is_made_again_and_warns_nobody
     world.findable = {None: [Findable(GOOD, TICK)]}
     later = world.answer_to(world.send("later", question(seed=1), "bob"))
     assert (prices(later), later.warnings) == ([price(GOOD)], ())
+
+
+def sweep(world, count, seconds):
+    """A batch that asks for one network under so many limits."""
+    asked = tuple(question(max_delay=100 + number, seconds=seconds) for number in range(count))
+    world.do(c.SubmitBatch("sweep", "ada", api.BatchPart(asked), tuple(map(prepared_or_refused, asked))))
+    world.run(0)
+    return [api.batched_id("sweep", number) for number in range(count)]
+
+
+def test_a_review_looks_at_no_search_under_other_limits():
+    sweep(world := Rivals(4), 12, 600)
+    world.run(5)
+    groups = world.scheduler.groups
+    (problem,) = groups.searches.values()
+    before = dict(problem.record.efforts)
+    groups.clock += 1
+    next(groups.reviews())
+    assert len(before) == 12 and sum(problem.record.efforts[name] != before[name] for name in before) == 1
+
+
+def test_engineers_take_turns_at_reviews():
+    sweep(world := Rivals(4), 12, 600)
+    world.run(5)
+    groups = world.scheduler.groups
+    groups.clock += 1
+    record = replace(groups.open["sweep.0"].record, id="late.0", engineer="bob", batch="late")
+    late = groups.join(record, {name: one.record for name, one in groups.searches.items()}, False)
+    assert len(list(islice(groups.reviews(), 2))) == 2 and late.needs
+
+
+def test_a_sweep_of_limits_is_searched_in_waves_that_hold_up_nobody_else(monkeypatch):
+    monkeypatch.setattr("rbfoundry.coordinator.networks.lines.MOST_LIMITS", 3, raising=False)
+    names = sweep(world := Rivals(4), 8, 20)
+    world.run(5)
+    assert sum(bool(world.request(name).effort.cpu_seconds) for name in names) == 3
+    assert prices(world.answer_to(world.send("b", question(max_delay=12, seconds=1), "bob", True), 5))
+    for effort in (world.answer_to(name).effort for name in names):
+        assert effort.seconds >= 20 and effort.cpu_seconds >= 20 * api.WHOLE_CORE

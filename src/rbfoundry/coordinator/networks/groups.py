@@ -7,12 +7,12 @@ tasks.
 
 A request stands in a line (lines.py), and has a stake at each of its origins (stakes.py). Events only record
 what has happened, and stir the requests concerned. A review then reads each stake's state, and works out from
-it all that the request needs. Single requests and those of batches take turns at reviews.
+it all that the request needs. Single requests, batches and engineers take turns at reviews.
 """
 
 import math
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -38,7 +38,7 @@ from rbfoundry.coordinator.networks.stakes import Need, Stake
 from rbfoundry.coordinator.networks.states import PHASES, Event, Pricing, Turns
 from rbfoundry.coordinator.phases import Phase
 from rbfoundry.coordinator.progress import MOST_GIVEN_UP, Progress
-from rbfoundry.coordinator.queues import KeyedQueue
+from rbfoundry.coordinator.queues import FairQueue
 from rbfoundry.coordinator.shares import Shares
 from rbfoundry.core.problem import ProblemId
 
@@ -62,7 +62,7 @@ class Groups:
         """The requests that have come to need nothing more, for the caller to take."""
         self._backlog, self._shares, self._epoch = backlog, shares, epoch
         self.practice = Practice(backlog, epoch)
-        self._due = KeyedQueue[str](), KeyedQueue[str]()
+        self._due = FairQueue[str](), FairQueue[str]()
         """When each single request must next be reviewed, and each of a batch."""
         self._adopted: set[str] = set()
         self._unasked: set[ProblemId] = set()
@@ -82,8 +82,7 @@ class Groups:
         question = record.question
         for problem_id, origins in record.origins.by_problem().items():
             problem = self._problem(problem_id, saved[problem_id])
-            problem.settle(self.clock)
-            search, share = problem.within(question), len(origins) / len(record.origins.each)
+            search, share = problem.within(question, self.clock), len(origins) / len(record.origins.each)
             began = aim_began(origins[0], search.effort) if inherited else search.effort
             if record.origins.aim is None:  # Release 0.8.0 kept one clock, and one CPU time, for all limits.
                 waited = problem.record.effort.seconds - origins[0].began.seconds
@@ -119,11 +118,12 @@ class Groups:
         group.file({})
         del self.open[request_id]
         self._backlog.want(f"request/{request_id}", ())
-        self._due[group.record.bulk].discard(request_id)
+        self._due[group.record.bulk].discard(group.record.engineer, request_id)
+        group.line.end(group)
         self.ready.pop(request_id, None)
         for stake in group.stakes.values():
             problem, search = stake.problem, stake.search
-            problem.settle(self.clock)
+            problem.settle(search, self.clock)
             search.worth -= stake.share
             search.timed -= stake.goal.is_timed and stake.turns is not Turns.NONE
             del problem.stakes[request_id], search.stakes[request_id]
@@ -217,8 +217,7 @@ class Groups:
     def _hear(self, group: Group, job: TaskJob, turn: Turn) -> None:
         stake, is_current = group.stakes[turn.problem_id], job.generation == self.generation
         problem, search, best = stake.problem, stake.search, stake.search.best
-        names = [search.name] if turn.effort.cpu_seconds else []
-        problem.spend(turn.effort, names, names if is_current else [])
+        problem.spend(turn.effort, search, is_current)
         group.used += turn.effort.cpu_seconds
         group.line.used += turn.effort.cpu_seconds
         if is_current:
@@ -264,8 +263,9 @@ class Groups:
             if part.prices:
                 stake.price(Event.BEGUN)
             if part.cpu_seconds:
-                stake.problem.settle(self.clock)
+                stake.problem.settle(stake.search, self.clock)
                 stake.begin_turn(self.clock)
+                group.line.begin(group)
                 group.line.turns += 1
 
     def _end(self, group: Group, job: TaskJob, turns: dict[ProblemId, Turn], worker: str = "") -> None:
@@ -279,7 +279,7 @@ class Groups:
                 # The ledger closes no request without its problems' records.
                 stake.problem.progress.is_unsaved = True
             if part.cpu_seconds:
-                stake.problem.settle(self.clock)
+                stake.problem.settle(stake.search, self.clock)
                 was_ripe = stake.search.aim.ripe
                 stake.end_turn(turn, worker)
                 group.line.turns -= 1
@@ -289,18 +289,19 @@ class Groups:
 
     def _stir(self, *request_ids: str) -> None:
         for request_id in request_ids:
-            self._due[self.open[request_id].record.bulk].advance(request_id, self.clock)
+            record = self.open[request_id].record
+            self._due[record.bulk].advance(record.engineer, request_id, self.clock)
 
     # Reviews
 
     @property
     def has_news(self) -> bool:
-        return any(due and due.lowest <= self.clock for due in self._due)
+        return any(due.has_due(self.clock) for due in self._due)
 
     def reviews(self) -> Iterator[None]:
         """Each step brings one request up to date."""
         while self.has_news:
-            for request_id in chain(*(islice(due.take(self.clock), 1) for due in self._due)):
+            for request_id in chain(*(due.take(self.clock) for due in self._due)):
                 self._review(self.open[request_id])
                 yield
 
@@ -310,7 +311,7 @@ class Groups:
         priced = (stake for stake in group.stakes.values() if stake.pricing is Pricing.DONE)
         patience = policy.for_first_plan(sum(not stake.is_met for stake in priced), self.workers)
         for problem_id, stake in group.stakes.items():
-            stake.problem.settle(self.clock)
+            stake.problem.settle(stake.search, self.clock)
             proofs += [proof.job for proof in stake.awaited()]
             state = stake.state(patience)
             is_running = stake.running and not stake.is_content
@@ -329,6 +330,8 @@ class Groups:
         # Pricing goes with a search, or waits for the other requests' searches, so that it takes one task.
         if not is_waiting or any(urgency is Urgency.OWED for urgency, _ in needs.values()):
             needs |= dict.fromkeys(to_price, (Urgency.OWED, None))
+        if any(need for _, need in needs.values()) and not group.line.may_begin(group):
+            needs = {}
         group.file(needs)
         self._claim(group.line)
         jobs: list[TaskJob | ProveJob] = [*group.tasks.values(), *proofs]
@@ -342,7 +345,7 @@ class Groups:
             wait = min(wait, LOOK_AGAIN_SECONDS)
         if wait < math.inf:
             later = max(self.clock + wait, math.nextafter(self.clock, math.inf))
-            self._due[record.bulk].advance(record.id, later)
+            self._due[record.bulk].advance(record.engineer, record.id, later)
 
     def _urgency(self, stake: Stake, need: Need) -> Urgency | None:
         """None if another turn would not help now."""

@@ -22,6 +22,8 @@ LINE_CPU = 0.25
 """What each further request in a line counts as having had, so that a flood ages at once."""
 PLACE_CPU = 10.0
 """A request that is no part of a batch goes to the back of its line each time that it has had this much."""
+MOST_LIMITS = 256
+"""A line searches one origin under so many limits at a time, which the ledger keeps in one record."""
 
 
 class Urgency(IntEnum):
@@ -51,6 +53,26 @@ class Line:
     used: float = 0.0
     latest: tuple[str, int] = "", 0
     """The batch that came last, and the number of its first request."""
+    aims: dict[ProblemId, Counter[int]] = field(default_factory=dict)
+    """Those of its requests that have begun to search."""
+
+    def may_begin(self, group: "Group") -> bool:
+        """One that has begun goes on at all its origins, so no two can wait for each other."""
+        return group.has_begun or all(
+            len(aims := self.aims.get(name, ())) < MOST_LIMITS or stake.search.name in aims
+            for name, stake in group.stakes.items()
+        )
+
+    def begin(self, group: "Group") -> None:
+        for name, stake in () if group.has_begun else group.stakes.items():
+            self.aims.setdefault(name, Counter())[stake.search.name] += 1
+        group.has_begun = True
+
+    def end(self, group: "Group") -> None:
+        for name, stake in group.stakes.items() if group.has_begun else ():
+            self.aims[name] -= Counter([stake.search.name])
+            if not self.aims[name]:
+                del self.aims[name]
 
     @property
     def urgency(self) -> Urgency:
@@ -83,6 +105,7 @@ class Group:
     used: float = 0.0
     most_origins: int | None = None
     """As many as a task of it could search that left some to others."""
+    has_begun: bool = False
     is_split: bool = False
     """A task of it was given up, so each of the next does one thing, and only the one at fault is lost."""
 

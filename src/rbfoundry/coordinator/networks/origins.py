@@ -12,7 +12,6 @@ is only in one worker's memory, so it is given up only after one searcher has la
 """
 
 import math
-from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 from weakref import WeakValueDictionary
@@ -64,6 +63,7 @@ class AimSearch:
     name: int
     question: Question
     progress: Progress
+    settled_at: float
     stakes: dict[str, "Stake"] = field(default_factory=dict)
     """By request."""
     worth: float = 0.0
@@ -177,6 +177,7 @@ class OriginSearch:
     id: ProblemId
     progress: Progress
     settled_at: float
+    """Up to when its time has been counted, under any limits."""
     aims: dict[int, AimSearch] = field(default_factory=dict)
     """Those that have a request, or a proof that is left over."""
     stakes: dict[str, "Stake"] = field(default_factory=dict)
@@ -194,36 +195,41 @@ class OriginSearch:
     def is_wanted(self) -> bool:
         return bool(self.stakes)
 
-    def within(self, question: Question) -> AimSearch:
+    def within(self, question: Question, clock: float) -> AimSearch:
         if (name := aim_of(question)) not in self.aims:
-            self.aims[name] = AimSearch(name, question, self.progress)
-        return self.aims[name]
+            self.aims[name] = AimSearch(name, question, self.progress, clock)
+        self.settle(search := self.aims[name], clock)
+        return search
 
-    def settle(self, clock: float) -> None:
-        """Count the time since this was last called. That must be done before any turn begins or ends."""
-        if clock > self.settled_at:
-            running = [name for name, search in self.aims.items() if search.is_running]
-            if timed := {*running, *(name for name, search in self.aims.items() if search.timed)}:
-                self.spend(Effort(clock - self.settled_at), timed, running)
-        self.settled_at = clock
+    def settle(self, search: AimSearch, clock: float) -> None:
+        """Count one search's time since it was last settled, as is due before its turns begin or end."""
+        if clock > search.settled_at and (search.is_running or search.timed):
+            self._add(Effort(clock - search.settled_at), search, search.is_running)
+            uncounted = Effort(clock - max(self.settled_at, search.settled_at))
+            self.progress.change(effort=self.record.effort + uncounted)
+            self.settled_at = clock
+        search.settled_at = clock
 
-    def spend(self, effort: Effort, names: Collection[int], advanced: Collection[int]) -> None:
-        """It was spent for the aims with these names, and has `advanced` the search of some of them.
+    def spend(self, effort: Effort, search: AimSearch, has_advanced: bool) -> None:
+        """That of a turn, which has not advanced the search if its plans may since have gone."""
+        if effort.cpu_seconds:
+            self._add(effort, search, has_advanced)
+        self.progress.change(effort=self.record.effort + effort)
 
-        The record keeps every aim that is still searched for, and the latest of the others.
-        """
+    def _add(self, effort: Effort, search: AimSearch, has_advanced: bool) -> None:
+        """The record keeps every aim that is still searched for, and the latest of the others."""
         aims, efforts = dict(self.record.aims), dict(self.record.efforts)
-        for name in names:
-            efforts[name] = efforts.pop(name, Effort()) + effort
-        for name in advanced:
-            aim = aims.get(name, Aim())
-            aims[name] = replace(
+        efforts[search.name] = efforts.pop(search.name, Effort()) + effort
+        if has_advanced:
+            aim = search.aim
+            aims[search.name] = replace(
                 aim, seconds=aim.seconds + effort.seconds, cpu_seconds=aim.cpu_seconds + effort.cpu_seconds
             )
-        for name in [name for name in efforts if name not in self.aims][:-MOST_AIMS]:
+        is_new = len(efforts) > len(self.record.efforts)
+        for name in [name for name in efforts if name not in self.aims][:-MOST_AIMS] if is_new else ():
             del efforts[name]
             aims.pop(name, None)
-        self.progress.change(effort=self.record.effort + effort, aims=aims, efforts=efforts)
+        self.progress.change(aims=aims, efforts=efforts)
 
     def doubt(self, generation: int) -> None:
         """Any of its plans may have gone."""
