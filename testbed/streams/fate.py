@@ -207,8 +207,11 @@ class Fate:
         origin = self.random.choice(members)
         away = set(world.correct()) - set(members)
         if world.allows(down=away):
-            world.send(origin, urgent=True)
+            first = world.send(origin, urgent=True)
             world.rest(sorted(away))
+            events = (event for label in members for event in world[label].folder.log)
+            if any(event.at > first.at and event.payload != first.payload for event in events):
+                world.rest(sorted(away))  # A rest awaits only what some member had when it began.
             alarm = world.send(origin, urgent=True, wait=ALARM_SECONDS)
             uncovered = world.record.newest.faults.uncovered(members)
             if origin in uncovered or ((world.network.lacking or world.network.cuts) and world.liars):

@@ -37,3 +37,23 @@ def a_correct_partner_on_a_slow_link_misses_no_file():
     world.run(2 * A_WHILE)
     assert not world.missed("b") and all(is_confirmed(world, call) for call in calls)
     world.rest()
+
+
+def a_disk_that_cannot_hold_the_shares_is_never_filled():
+    """c's files wait, its alarms go on, and it catches up once it has room."""
+    world, room = World.running("crash-3"), [20 << 20]
+
+    def send(origin, *size, **options):
+        call = world.send(origin, *size, **options)
+        for _ in range(10):
+            world["c"].store.spare_bytes = room[0] - world["c"].store.size
+            world.run(0.05)
+        return call
+
+    files = [send(origin, 1_000_000) for origin in "ac" * 11]
+    assert world["c"].store.spare_bytes > 8 << 20
+    assert [world.who_has(send(origin, urgent=True).payload) for origin in "ac"] == ["abc"] * 2
+    room[0] = 1 << 30
+    send("a")
+    world.rest()
+    assert {world.who_has(call.payload) for call in files} == {"abc"}

@@ -168,4 +168,8 @@ add("a closed epoch needs no witnesses",
 add("a whole receipt hides what it knows nothing of",
     "a_closed_epochs_command_is_not_new_while_those_with_its_receipt_may_all_have_failed",
     RECEIPTS + "_become_whole", "min(self._since, context.folder.closed)", "context.folder.closed")
+add("8 the shares may fill the disk", "a_disk_that_cannot_hold_the_shares_is_never_filled",
+    "history:History.fits", "", "return True")
+add("8 files may take the alarms' room", "a_disk_that_cannot_hold_the_shares_is_never_filled",
+    "history:History.fits", "self.brims[urgent]", "self.brims[False]")
 # fmt: on

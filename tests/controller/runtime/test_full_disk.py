@@ -38,3 +38,17 @@ def test_a_folder_opens_on_a_disk_that_another_program_has_filled(tmp_path, monk
             fill_the_disk(patch, tmp_path)
             with closing(Disk(tmp_path)) as disk:
                 assert disk.get(key) == value
+
+
+def test_room_that_deletions_have_freed_is_measured_without_further_writes(tmp_path, monkeypatch):
+    with closing(Disk(tmp_path)) as disk:
+        usage = shutil.disk_usage(tmp_path)._replace(free=0)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+        for value in bytes(3_000_000), None:
+            disk.put(b"row", value)
+            disk.commit()
+        disk.measure()
+        assert disk.changed
+        disk.commit()
+        disk.sync()
+        assert disk.scan(b"row") == [] and disk.spare_bytes > 2_000_000

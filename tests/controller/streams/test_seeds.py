@@ -87,6 +87,10 @@ def test_health_names_the_absent_member_to_which_the_others_must_drain():
     assert Upheaval(31002086).run()["changes"]
 
 
+def test_an_alarm_is_quick_once_a_lost_folders_command_has_reached_everyone():
+    assert Upheaval(51002489).run()["image starts"]
+
+
 def test_a_group_is_idle_once_a_liars_withheld_broadcasts_have_arrived():
     assert simulate(28000897)["lies"]
 

@@ -114,6 +114,7 @@ class Disk:
         self._unseen: defaultdict[bytes, Rows] = defaultdict(dict)  # by a search, by the key's first byte
         self._cached: Rows = {}  # read from the database or found absent, and not changed since
         self._commits = self.spare_bytes = 0
+        self._must_measure = False
         self._unsynced: bytes | None = None  # the last commit's record
         self._needed: Future[None] | None = None  # what its sync must wait for
         self._syncing = threading.Lock()
@@ -241,7 +242,11 @@ class Disk:
 
     @property
     def changed(self) -> bool:
-        return bool(self._fresh)
+        return bool(self._fresh) or self._must_measure
+
+    def measure(self) -> None:
+        """The database learns of deletions only when it is handed the commits."""
+        self._must_measure = True
 
     def get(self, key: bytes) -> bytes | None:
         for rows in self._fresh, self._cached, self._recent:
@@ -284,11 +289,11 @@ class Disk:
             self._handed[0][1].result()
             self._handed.popleft()
         self._needed = None
-        if not self._redo.has_room(self._unsynced):
+        if self._must_measure or not self._redo.has_room(self._unsynced):
             before = self._handed[-1][1] if self._handed else None
             saving = self._writer.submit(self._save, self._recent, self._commits, before)
             self._handed.append((self._recent, saving))
-            self._recent = {}
+            self._recent, self._must_measure = {}, False
             self._unseen.clear()
             self._redo.turn()
             self._needed = before if self._redo.has_room(self._unsynced) else saving

@@ -18,6 +18,9 @@ class Store(Protocol):
     def spare_bytes(self) -> int:
         """How much more the disk could take when that was last measured."""
 
+    def measure(self) -> None:
+        """Have `spare_bytes` brought up to date after the next commit."""
+
     def get(self, key: bytes) -> bytes | None: ...
 
     def put(self, key: bytes, value: bytes | None) -> None:
@@ -54,6 +57,9 @@ class MemoryStore:
     @property
     def size(self) -> int:
         return sum(len(key) + len(value) for key, value in self.rows.items())
+
+    def measure(self) -> None:
+        pass
 
     def get(self, key: bytes) -> bytes | None:
         return self.rows.get(key)

@@ -14,6 +14,8 @@ _AT_ONCE = 64  # batches that are deleted in a tick
 _SLACK = 64  # a full history shrinks by this part of its limit, so that it is seldom searched
 _OVERFULL = 1.5  # times its limit, or what the disk can take. Up to there, the deletion may be held up.
 _UNREAD_BYTES = RESERVE_BYTES // 4  # by which an overfull history may grow while a prompt reader is at work
+_FLOORS = 12 << 20, 4 << 20  # of the reserve, which no ordinary and no urgent batch may take
+FULL = "the disk cannot hold every lane's share, so broadcasts wait: free some room, or use a larger disk"
 CRAMPED = "the disk is nearly full, so this member keeps less history than it was told to"
 
 
@@ -88,6 +90,9 @@ class Forgetting:
         """The lane that holds the most loses its oldest batches."""
         context, kept = self._context, self._history.kept
         room = self._history.room = self._room()
+        if beats and not self._history.fits(urgent=False):
+            context.alarm_once(FULL)
+            context.store.measure()
         for row in [row for row in self._refused if self._admits(row)]:
             del self._refused[row]
             context.mark_dirty_at(row, context.now)
@@ -132,6 +137,8 @@ class Forgetting:
         return admits
 
     def _admits(self, row: Row) -> bool:
+        if not self._history.fits(row.urgent):
+            return False
         if not self._is_overfull():
             return True
         context, lane, held = self._context, row.lane, row.at.held
@@ -147,8 +154,9 @@ class Forgetting:
         """The history is cut short before it fills the disk, on which a member could not even start."""
         context, kept, spare = self._context, self._history.kept, self._context.store.spare_bytes
         if spare != self._disk[0]:
-            free = spare - RESERVE_BYTES
-            self._disk = spare, max(0, kept + min(free // _INFLATION, free))
+            free = (spare - floor for floor in (RESERVE_BYTES, *_FLOORS))
+            most, ordinary, urgent = (kept + min(each // _INFLATION, each) for each in free)
+            self._disk, self._history.brims = (spare, max(0, most)), (ordinary, urgent)
         if self._disk[1] < min(kept, context.limits.history_bytes):
             context.alarm_once(CRAMPED)
         return min(self._disk[1], context.limits.history_bytes)

@@ -1,5 +1,6 @@
 """The batches that a member has: those on its disk, and a cache of those that it may soon need."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -37,6 +38,11 @@ class History:
         self._context, self._store = context, context.store
         self.kept = sum(lane.kept for lanes in context.lanes.values() for lane in lanes)
         self.room = context.limits.history_bytes  # how much it may keep, which is less on a small disk
+        self.brims = math.inf, math.inf  # beyond which ordinary or urgent batches would fill the disk
+
+    def fits(self, urgent: bool) -> bool:
+        """Whether the disk can take another batch. Even a lane's share waits for that."""
+        return self.kept < self.brims[urgent]
 
     def record(self, row: Row, slot: int) -> Record | None:
         if record := row.records.get(slot):

@@ -201,7 +201,7 @@ class Signing:
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._past.is_known(urgent=False)):
             return False
-        return row.at.low <= row.at.signed and not self.awaited(row)
+        return row.at.low <= row.at.signed and self._history.fits(row.urgent) and not self.awaited(row)
 
     def _afters(self, row: Row) -> list[Place]:
         """What the row's next batch must come after, the most needed first. Its header has room for two.
