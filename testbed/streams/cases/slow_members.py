@@ -56,6 +56,8 @@ def a_slow_member_is_waited_for_after_it_has_been_away():
 def a_slow_member_is_waited_for_through_new_streams():
     """Each run of the origin sends less than it may be ahead of a peer."""
     world = _with_a_slow_member(share=SHARE, limits=replace(Limits(), history_bytes=3 * SHARE))
+    world["b"].limits = replace(Limits(), history_bytes=2 * SHARE)
+    world.restart("b")
     world.slow_down("ab", "c", SLOW // 4)
     calls = []
     for _ in range(30):
@@ -64,6 +66,8 @@ def a_slow_member_is_waited_for_through_new_streams():
         calls += [world.send("a", FILE, wait=0.03) for _ in range(4)]
     accepted = [call for call in calls if call.id]
     assert len(accepted) > 30
+    world.run(1)
+    world.kill("a")  # b keeps nothing longer for c's sake.
     _has_all(world, accepted)
 
 
@@ -210,3 +214,30 @@ def reports_of_missed_ranges_are_pruned_with_the_history():
         world.run(A_WHILE)
         rows.append(sum(key.startswith((b"Le", b"Lm")) for key in world["c"].store.rows))
     assert len(world.missed("c")) == 12 and rows[-1] < rows[4] + 4
+
+
+def a_slow_member_is_waited_for_through_many_restarts():
+    """Each run of the origin signs a file that is larger than it may be ahead of a peer."""
+    world, calls = _with_a_slow_member(**CRAMPED), []
+    world.slow_down("ab", "c", SLOW // 4)
+    for _ in range(20):
+        world.restart("a")
+        calls.append(world.send("a", SHARE // 2, wait=1.2))
+        assert world["a"].machine.history.kept < 3 * SHARE
+    accepted = [call for call in calls if call.id]
+    assert len(accepted) > 4
+    _has_all(world, accepted)
+
+
+def a_slow_member_that_returns_at_the_historys_end_misses_no_more():
+    world = _with_a_slow_member(**CRAMPED)
+    world.crash("c")
+    world.run(A_WHILE)
+    for _ in range(12):
+        world.send("a", SHARE // 4, wait=0.1)
+    world.start("c")
+    world.run(1)
+    calls = [world.send("a", SHARE // 4) for _ in range(40)]
+    world.run(6 * A_WHILE)
+    assert len(world.missed("c")) == 1 and {call.payload for call in calls} <= {*payloads(world, "c")}
+    world.rest()

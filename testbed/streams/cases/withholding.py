@@ -56,6 +56,15 @@ def padded_lines_convict_only_their_origin():
         world.rest()
 
 
+def a_batch_that_names_processes_without_end_convicts_its_origin():
+    world = World.running("liar-4", liars="d")
+    liar, line = world["d"], batches.NamingLine(b"", 1, met=(b"",) * 2000)
+    batch = batches.make_batch(liar.key, listed_stream(world, liar), True, 0, [line])
+    world.tap.note_batch(batch.header, batch.body)
+    all_vote(world, batch, "abc")
+    assert world["a"].health().states["d"] == "liar"
+
+
 def a_history_keeps_the_padded_lines_of_an_earlier_release():
     """Its members took a line that a reader with a deep stack, or a newcomer, must still get."""
 

@@ -3,6 +3,9 @@
 It waits for a quorum. Where no peer can be Byzantine, it also waits for each peer that makes progress, so
 that none falls further behind than the origin's history is sure to reach. That holds wherever the peer
 stands, and through new streams and connections. A peer that has been away is kept from falling back further.
+
+Those weights are estimates, and a start forgets them. So the origin also deletes nothing that such a peer
+lacks, and signs no more while that keeps its history over the limit.
 """
 
 import math
@@ -16,6 +19,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.history import History
 from rbfoundry.controller.streams.peers import Peer
 from rbfoundry.controller.streams.state import Row
+from rbfoundry.controller.streams.wire import MAX_COUNT
 
 _STEPS = 16  # in the room, by which a peer's lag is measured
 _HEADROOM = 8  # this part of the room is left free for each peer that comes into step
@@ -55,7 +59,20 @@ class Backlogs:
         self._followers: dict[Peer, _Follower] = {}
         self._signed = 0  # the weight of all that this process has signed
         self._allowed = 0  # how much of that is no backlog for the slowest peer in step
+        self._started_at = context.now
         self.begin()
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether any peer may yet turn out to be making progress."""
+        return self._context.now < self._started_at + self._context.timing.stall
+
+    def lacked_from(self, row: Row) -> int:
+        """The row's first slot that some peer still needs."""
+        context, epoch = self._context, self._context.entered
+        peers = (peer for peer in epoch.bits if peer is not context.me and not epoch.has_liars)
+        awaited = (peer for peer in peers if self.is_starting or self._is_in_step(peer))
+        return min((row.count_of(peer) for peer in awaited), default=MAX_COUNT)
 
     def begin(self) -> None:
         """The running stream has changed."""

@@ -28,9 +28,11 @@ from rbfoundry.controller.streams.wire import (
     Stream,
     pack,
 )
+from rbfoundry.core.model import MAX_NODES
 
 TIP_BYTES = 8  # of a digest, by which members notice that they differ
 LEAST_WEIGHT = 512  # a batch counts as at least this many bytes
+_MOST_NAMED = MAX_NODES * (MAX_NODES + 1)  # processes, since each peer tells of its own and those it has met
 STREAM, BATCH = b"stream", b"stream batch"  # the purposes for which a member signs
 
 
@@ -129,6 +131,8 @@ def check_body(header: Header, body: bytes, origin: Entry) -> None:
         raise BadLines("a batch with other lines than its header says")
     if any(line.counter >= following.counter for line, following in pairwise(lines)):
         raise BadLines("a batch whose counters do not rise")
+    if sum(len(line.met) for line in lines) > _MOST_NAMED:
+        raise BadLines("a batch that names too many processes")
     if origin.prefixes is not None and not all(origin.may_send(line.payload) for line in lines):
         raise BadLines(f"a payload that {origin.name} may not send")
 

@@ -1,5 +1,7 @@
 """Rule 8: a mark says which part of a lane is old. Below a quorum's marks, members may delete and skip."""
 
+from collections.abc import Callable
+
 from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.epochs import HONEST, QUORUM
 from rbfoundry.controller.streams.history import History
@@ -20,7 +22,10 @@ CRAMPED = "the disk is nearly full, so this member keeps less history than it wa
 
 
 class Forgetting:
-    def __init__(self, context: Context, history: History, readers: Readers) -> None:
+    def __init__(
+        self, context: Context, history: History, readers: Readers, lacked_from: Callable[[Row], int]
+    ) -> None:
+        self._lacked_from = lacked_from
         self._context, self._history, self._readers = context, history, readers
         self._step = max(context.share // _STEPS, 1)
         self._disk = (
@@ -97,7 +102,16 @@ class Forgetting:
             del self._refused[row]
             context.mark_dirty_at(row, context.now)
         self._is_pruning = kept > (room - room // _SLACK if self._is_pruning else room)
-        last_read = self._last_read()
+        last_read, own = self._last_read(), context.lanes[context.me.name]
+        was_pinned = [lane for lane in own if lane.is_pinned]
+        for lane in was_pinned:
+            lane.is_pinned = False
+        self._shrink(beats, last_read)
+        if not all(lane.is_pinned for lane in was_pinned):
+            context.wake(context.now)
+
+    def _shrink(self, beats: bool, last_read: int) -> None:
+        context, kept, room = self._context, self._history.kept, self._history.room
         if not self._is_pruning or (not beats and 0 <= self._stuck_at >= kept - room // _SLACK):
             return
         lanes = (lane for both in context.lanes.values() for lane in both if lane.kept)
@@ -110,7 +124,7 @@ class Forgetting:
         elif kept > self._read_at:  # The reader's progress causes no tick.
             context.wake(context.now + context.timing.save)
         else:
-            self._stuck_at = kept
+            self._stuck_at = -1 if any(lane.is_pinned for lane in context.lanes[context.me.name]) else kept
 
     def _last_read(self) -> int:
         """What a member fetches late is old already. Even on a full disk, a prompt reader gets that first."""
@@ -170,16 +184,19 @@ class Forgetting:
             judged = at.judged if at.judged < at.signed else at.done
             if not (stop := self.old_slots(row, min(at.done, at.stable, judged))):
                 continue
-            read = min(last_read, log.durable)
+            lacked, read = max(self._lacked_from(row), at.low), min(last_read, log.durable)
             lowest = history.lowest(row, _AT_ONCE)
-            if old := [record for record in lowest if record.header.slot < stop and record.entry <= read]:
-                for record in old:
-                    history.delete(row, record)
-                    if record.entry:
-                        log.drop(record.entry)
-                    at.low = max(at.low, record.header.slot + 1)
-                    if history.kept <= goal:
-                        break
+            old = [each for each in lowest if each.header.slot < min(stop, lacked) and each.entry <= read]
+            for record in old:
+                history.delete(row, record)
+                if record.entry:
+                    log.drop(record.entry)
+                at.low = max(at.low, record.header.slot + 1)
+                if history.kept <= goal:
+                    break
+            lane.is_pinned = lacked <= at.low < stop and history.kept > history.room
+            if old:
                 log.drop_missed(old[0].entry)
-                return True
+            if old or lacked < stop:
+                return bool(old)
         return False

@@ -78,7 +78,7 @@ class Rules:
         self.receipts = Receipts(context, self.meetings.is_first, lambda: self._on_rival(is_news=True))
         self.ballots = Ballots(context, history, cache)
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
-        self.forgetting = Forgetting(context, history, self.readers)
+        self.forgetting = Forgetting(context, history, self.readers, self.signing.lacked_from)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
         self.salvaging = Salvaging(context, history, self.listing, self.pulling, self.log)
         self.vouching = Vouching(

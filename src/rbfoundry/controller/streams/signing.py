@@ -201,7 +201,14 @@ class Signing:
     def _may_sign(self, row: Row) -> bool:
         if not self._opening.is_listed or not (row.urgent or self._past.is_known(urgent=False)):
             return False
+        if row.lane.is_pinned and not (row.urgent and self._queues[True].backlogs.is_starting):
+            return False
         return row.at.low <= row.at.signed and self._history.fits(row.urgent) and not self.awaited(row)
+
+    def lacked_from(self, row: Row) -> int:
+        """For any row. An origin keeps its own batches for the peers that it waits for."""
+        is_own = row.lane.name == self._context.me.name
+        return self._queues[row.urgent].backlogs.lacked_from(row) if is_own else MAX_COUNT
 
     def _afters(self, row: Row) -> list[Place]:
         """What the row's next batch must come after, the most needed first. Its header has room for two.

@@ -23,6 +23,7 @@ class Lane:
         self.marks: dict[Peer, Place] = {}  # what the peers have said
         self.until_marking = 0  # the weight to vouch for first. It starts at 0, as runs may be short.
         self.kept = 0  # the weight of its batches on disk
+        self.is_pinned = False  # it is this member's own, and a slow peer lacks what should be deleted next
 
 
 class StreamState:
