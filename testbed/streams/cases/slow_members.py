@@ -46,11 +46,17 @@ def a_slow_member_is_waited_for_through_resets():
 def a_slow_member_is_waited_for_after_it_has_been_away():
     """It comes back far behind, though within the history."""
     world = _with_a_slow_member(share=SHARE, limits=replace(Limits(), history_bytes=6 * SHARE))
+    world["b"].limits = replace(Limits(), history_bytes=5 * SHARE)
+    world.restart("b")
     world.crash("c")
     calls = [world.send("a", FILE, wait=0.3) for _ in range(24)]
     world.start("c")
     world.run(1)
-    _has_all(world, calls + [world.send("a", FILE) for _ in range(120)])
+    calls += [world.send("a", FILE) for _ in range(120)]
+    while not is_confirmed(world, calls[-1]) and world.now < 12 * A_WHILE:
+        world.run(0.1)
+    world.kill("a")  # b keeps nothing longer for c's sake.
+    _has_all(world, calls)
 
 
 def a_slow_member_is_waited_for_through_new_streams():
