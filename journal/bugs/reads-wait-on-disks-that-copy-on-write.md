@@ -1,6 +1,6 @@
 # Reads stop after a change of leader on full disks that copy on write
 
-Status: open
+Status: open where the logs are equal. No fix exists where they differ
 
 Rank 2. Found by the review of [the ledger's limits](names-runs-and-seats.md).
 
@@ -8,6 +8,17 @@ Rank 2. Found by the review of [the ledger's limits](names-runs-and-seats.md).
 
 **Cause.** An election and a new leader's first entry must be saved, and such disks keep no room that was set aside.
 
-**A fix, not built.** Elect without a disk, and read from logs that are equal. Where they differ, [no read is safe](reads-stop-on-full-disk.md). `test_queries_wait_for_a_new_leader_on_full_disks_that_copy_on_write` asserts today's wait, and would change with the fix.
+## No protocol answers every such read
+
+Suppose that a write is acknowledged once three disks hold it, that reads are linearizable, and that any two machines may be lost. The leader, 1, logs a write w and sends it on. Then all disks refuse every write, and 1 and 2 fall silent. Replica 3 holds w, and 4 and 5 do not. A client reads what w changes.
+
+- **The answer leaves w out.** In a run where 2 also synced w, w was acknowledged, and 3, 4 and 5 see the same. So the answer is stale.
+- **The answer shows w.** In a run where 2 did not sync it, w is on the disks of 1 and 3 alone, and the read can add it to no other. Then 1 and 3 are lost for good, the other three lose power, and room is freed. With two empty replacements the ledger must start, and no disk holds w. So a record that was read is taken back, with two machines lost.
+
+So the read must wait. This holds for a protocol that elects without a disk too, since the second run takes all memory away. Disks fill while writes are under way, so such logs are the expected case: the coordinator alone writes seven times a second.
+
+## Where the logs are equal, a fix exists and is not built
+
+Three recovered replicas whose logs end in the same entry, of the view that all three have promised, could answer from that entry with no election. It is saved, and no later one can be. That needs a second way to read, beside the leader's. It also needs a replica that serves from a folder which it cannot write. Today its first failed write closes the folder, and on such a disk even the note in `floor` fails. An error in either would give wrong answers, where the wait gives none.
 
 **Test.** `test_equal_logs_are_read_after_a_change_of_leader_on_full_disks_that_copy_on_write` in [test_open_disk_bugs.py](../../tests/ledger/storage/test_open_disk_bugs.py) is expected to fail.

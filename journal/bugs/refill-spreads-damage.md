@@ -27,6 +27,4 @@ A second independent test found that this covered only five files: a reading tha
 
 **Tests.** `tests/ledger/storage/test_rotten_lenders.py`. All four cases on real replicas failed without the fix.
 
-**Still open.** At an upgrade from 0.7.0 or earlier, the four sound disks now keep their states, but the ledger then waits for `attest`, so `storage/upgrade_spreads_damage` still shows. The seats are written in the log, a follower takes no entry before it has copied the leader's state, and without seats a start needs all five folders.
-Counting a disk that has joined a run as seated would let three folders that were left by a move start a second ledger. Letting a diverged follower take the leader's opening entry would give it the seats, but it could then win a cold start against one whose state has already answered queries.
-That second way is the one to try, with the simulator. `tests/upgrade/test_lost_first_leader.py` is the expected failure.
+At an upgrade from 0.7.0 or earlier, the four sound disks then kept their states, but [waited for `attest`](upgrade-loses-its-first-leader.md).

@@ -1,13 +1,32 @@
-# A disk that is rolled back beside two lost ones loses saved records in silence
+# Old folders that made three bad disks lost saved records in silence
 
-Status: open
+Status: fixed where anything on the machine outlasts the rollback. No fix exists for the rest
 
 Rank 1. Found by the review of [the ledger's limits](names-runs-and-seats.md).
 
-**How it showed.** Three replicas save records while two are down. Two of the three lose their disks, and the third gets an older copy of its own. All five start, and answer without those records. Three disks that are rolled back together do the same. Both are beyond the two losses that the ledger tolerates, but it should wait and say why.
+**How it showed.** Three replicas save records while two are down. Two of the three lose their disks, and the third gets an older copy of its own folder. All five started, and answered without those records. Three folders that were rolled back together did the same. Both are beyond the two losses that the ledger tolerates, but it should wait and say why.
 
-**Cause.** All that a replica knows at its start is in its folder, so no replica can tell that the records existed.
+**Cause.** All that a replica knew at its start was in its folder, so no replica could tell that the records had existed.
 
-**A fix, not built.** Keep a mark outside the folder that can only object to a start. That helps only where the mark outlives the rollback, so not after the image of a whole machine is restored.
+**Fix.** Before a replica acknowledges an entry, it notes where its log ends in a *milestone*, the file `.FOLDER.reached` beside its folder. A folder whose log ends before its milestone counts as a disk without data until it has caught up, and a cold start needs three with data. Its log still counts for what it holds. So the note can only make the ledger wait, and losing it changes nothing.
 
-**Test.** `test_a_disk_that_is_rolled_back_beside_two_lost_ones_never_denies_a_saved_record` in [test_open_disk_bugs.py](../../tests/ledger/storage/test_open_disk_bugs.py) is expected to fail.
+| Option | Why not |
+|---|---|
+| Count every folder that is seen to be a copy as lost | A current copy looks like an old one, and moving folders by copying them is allowed |
+| Keep the note with the credentials | The example units make that folder read-only, and operators copy it between machines |
+| Keep it in `/dev/shm` | It would not outlast a reboot, and notes there piled up before |
+
+**Cost.** One small unsynced write for each sync of the log. Whoever puts back three or more older folders on purpose must now delete their milestones.
+
+**Test.** `test_old_folders_that_make_three_bad_disks_never_deny_a_saved_record` in [test_open_disk_bugs.py](../../tests/ledger/storage/test_open_disk_bugs.py). The simulator's `decay` marks some of its old disks as known.
+
+## No fix exists if the milestone goes back too
+
+That is so after the image of a whole machine, or a copy of the folder's parent, is put back. Any other place for the note only moves this line, since an image of the machine takes in all of them. Take two runs.
+
+- **A.** Replicas 4 and 5 stop at time t. Then 1, 2 and 3 lose power, and all five start again. Nothing is bad.
+- **B.** Replicas 4 and 5 stop at t, and images of the machines 1, 2 and 3 are taken. Those three go on and acknowledge a record, as they must beside two stopped replicas. Then they are put back to their images, and all five start.
+
+Every byte on all five machines is the same in both, and clocks may show anything. The ledger must start by itself in A, so it starts in B, and answers without the record. For one image beside two lost disks, let 1 and 2 come back empty in both runs: A is then within the two losses, so it must start too.
+
+Only a witness that is not rolled back can tell the runs apart. A client that saw the record is one, but the ledger cannot wait for clients that may never come, so it could object only after it had answered others. Otherwise it takes a sixth machine, or a counter in hardware.

@@ -1,6 +1,6 @@
 # With two machines lost, one restart stops the ledger
 
-Status: fixed for disk errors, and open for a reboot or a restart of the process. [A second design](../ledger/ledger-identity.md#a-restart-beside-two-lost-machines) was taken out too
+Status: fixed for disk errors. For a reboot or a restart of the process, [no safe fix exists](../ledger/no-restart-beside-two-lost.md)
 
 Rank 2. Found by the review of the project's own records, on release 0.4.0.
 

@@ -57,11 +57,6 @@ class Storm:
         if slow_appliers:
             self._stall_applying()
 
-    @property
-    def _is_first_start(self) -> bool:
-        """That needs all five disks with data, though two may be old."""
-        return self._world.is_new and not self._world.promises.saved
-
     def end(self) -> None:
         self._raging = False
         self._world.weather = Weather()
@@ -126,7 +121,7 @@ class Storm:
             world.crash(index)
         if chance.random() < spoil and len(world.bad | {index}) <= MAX_BAD_DISKS:
             world.bad.add(index)
-            wiped = chance.random() < 0.3 and not self._is_first_start
+            wiped = chance.random() < 0.3 and not world.is_first_start
             world.counts["wiped disks" if wiped else "old disks"] += 1
             old = chance.choice([self._old_disks[index][-1], chance.choice(self._old_disks[index])])
             world.disks[index] = MemoryDisk(Meta()) if wiped else old.after_power_loss(chance)
@@ -205,7 +200,7 @@ class Storm:
         world = self._world
         current = [p for p in world.processes if p.alive and p.machine.index not in world.bad]
         current = [process for process in current if process.paused_until <= world.now]
-        if len(current) >= QUORUM and not self._is_first_start and self._chance.random() < 0.3:
+        if len(current) >= QUORUM and not world.is_first_start and self._chance.random() < 0.3:
             chosen = self._chance.sample(current, QUORUM)
             world.identity = Identity(world.identity.origin, world.identity.era + 1, next(world._serial))
             world.bad = set(EVERYONE) - {process.machine.index for process in chosen}

@@ -5,8 +5,14 @@ import random
 from collections.abc import Iterator, Mapping, Sequence
 
 from rbfoundry.ledger.application import Application, Vetting, Wait
-from rbfoundry.ledger.disk import START, Entry, Meta, Position
+from rbfoundry.ledger.disk import START, DiskUnusable, Entry, Meta, Position
 from rbfoundry.ledger.state import Command, State, applied_position, in_range, vet
+
+ROWS_VERIFIED = 12
+
+
+class Rotten(DiskUnusable):
+    pass
 
 
 class MemoryTable:
@@ -14,9 +20,20 @@ class MemoryTable:
 
     def __init__(self, pairs: Mapping[bytes, bytes] | None = None) -> None:
         self.pairs = dict(pairs or {})
+        self.rotten: frozenset[bytes] = frozenset()
+        """The keys whose rows fail their checksums."""
 
     def get(self, key: bytes) -> bytes | None:
+        if key in self.rotten:
+            raise Rotten(f"the row {key!r} fails its checksum")
         return self.pairs.get(key)
+
+    def verify(self, start: bytes, size: int) -> bytes | None:
+        """A few rows, so that a whole table takes several calls."""
+        keys = sorted(key for key in {*self.pairs, *self.rotten} if key >= start)
+        for key in keys[:ROWS_VERIFIED]:
+            self.get(key)
+        return keys[ROWS_VERIFIED] if len(keys) > ROWS_VERIFIED else None
 
     def scan(
         self, prefix: bytes, *, start: bytes | None = None, reverse: bool = False
@@ -104,6 +121,10 @@ class MemoryDisk:
         """The durable table. It is replaced and never changed."""
         self.floor = 0
         """The entries up to this op are committed, and synced here."""
+        self.rotten: frozenset[bytes] = frozenset()
+        """The keys of its table whose rows fail their checksums."""
+        self.has_rotted = False
+        """Whether that began on this disk, and did not come with a copy."""
         self._saves = 0
 
     def save(self, meta: Meta) -> None:

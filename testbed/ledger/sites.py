@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from rbfoundry.ledger.addresses import AddressBook
 from rbfoundry.ledger.claims import Superseded
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, DiskUnusable, Meta, Position
+from rbfoundry.ledger.eras import Readmitted
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Message, Status
@@ -137,6 +138,9 @@ class Sites(Events):
         machine, log = process.machine, process.disk.log
         try:
             action(*arguments)
+        except Readmitted:
+            self._restart(replica)
+            return
         except (Superseded, DiskUnusable) as error:
             is_displaced = isinstance(error, Superseded) and machine.incarnation in self.displaced
             if replica.address in self.current and not (replica.folder.is_bad or is_displaced):

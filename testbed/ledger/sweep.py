@@ -8,6 +8,7 @@ from functools import partial
 
 from testbed.ledger.cold_starts import simulate_cold_starts, simulate_cold_twins
 from testbed.ledger.copies import simulate_copies
+from testbed.ledger.decay import simulate_decay
 from testbed.ledger.faults import simulate, simulate_slow_machines, simulate_slow_syncs
 from testbed.ledger.operations import simulate_operations
 
@@ -15,6 +16,7 @@ SIMULATIONS = {
     "operations": simulate_operations,
     "copies": simulate_copies,
     "copies-in-place": partial(simulate_copies, goes_on=True),
+    "decay": simulate_decay,
     "storms": partial(simulate, second_chances=True, cramped=True, follower_reads=True),
     "slow-leaders": partial(simulate, slow_leaders=True, slow_appliers=True, upgraded=True),
     "slow-machines": simulate_slow_machines,

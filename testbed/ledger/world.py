@@ -23,7 +23,7 @@ from rbfoundry.ledger.runs import OtherRun
 from rbfoundry.ledger.seats import Roster
 from rbfoundry.ledger.service import READ_INDEX, Read, ReadIndex, Service
 from rbfoundry.ledger.state import ROSTER_KEY, Command, Outcome, State, applied_position, basis, note_upgrade
-from testbed.ledger.memory import MemoryDisk, MemoryTable
+from testbed.ledger.memory import MemoryDisk, MemoryTable, Rotten
 from testbed.ledger.promises import Promises, Tickets
 
 CLIENTS = 3
@@ -125,6 +125,8 @@ class World(Events):
         """For how long each machine says that it was kept from running, at every tick."""
         self.cramped = False
         """Whether replicas often lack the room for a snapshot beside their own state."""
+        self.keeps_logs = False
+        """Whether checkpoints leave the whole log."""
         self.follower_reads = False
         """Whether any replica answers queries, at a read index."""
         self.bad: set[int] = set()
@@ -145,6 +147,11 @@ class World(Events):
         self.processes = [self._boot(index) for index in range(REPLICAS)]
         for client in range(CLIENTS):
             self.after(self.chance.random(), self._next_call, client)
+
+    @property
+    def is_first_start(self) -> bool:
+        """That needs all five disks with data, though two may be old."""
+        return self.is_new and not self.promises.saved
 
     # Replicas
 
@@ -194,6 +201,8 @@ class World(Events):
             self.crash(machine.index)
             self.restart(machine.index)
             return
+        except Rotten:
+            raise
         except DiskUnusable as error:
             is_of_other_run = isinstance(error, OtherRun) and self._may_be_a_copys(process)
             if is_of_other_run and process is not self.processes[machine.index]:
@@ -253,7 +262,7 @@ class World(Events):
         self.after(period, self._tick, process, period)
         if process.paused_until <= self.now:
             if self.chance.random() < 0.03:
-                process.checkpoint(self.chance.randrange(6))
+                process.checkpoint(process.machine.commit if self.keeps_logs else self.chance.randrange(6))
             self.give(process, process.machine.tick, self.missed_ticks[process.machine.index])
 
     def _observe(self, process: Process) -> None:
@@ -296,27 +305,25 @@ class World(Events):
 
     def _fetch_snapshot(self, process: Process, source: Process) -> None:
         table, lender = MemoryTable(source.table.pairs), source.disk.meta
-        position, identity = applied_position(table), lender.identity
         self.counts["loans of followers"] += source.machine.leadership is None
-
-        def install() -> None:
-            process.fetching = False
-            index = process.machine.index
-            is_cramped = self.cramped and self.chance.random() < 0.5 and process is self.processes[index]
-            if is_cramped and identity and process.machine.is_outdone_by(identity, position):
-                self.counts["emptied disks"] += 1
-                process.machine.release_log()
-                self.fail_disk(index)
-                self.disks[index] = MemoryDisk(process.disk.meta)
-                self.promises.still_held(*self._holders())
-                self.restart(index)
-            elif identity and process.accepts(table, lender):
-                self.counts["changed bases"] += basis(table) != process.machine.basis
-                self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
-                process.install(table)
-
         process.fetching = True
-        self.after(self.chance.uniform(0, 10), self.give, process, install)
+        self.after(self.chance.uniform(0, 10), self.give, process, self._install, process, table, lender)
+
+    def _install(self, process: Process, table: MemoryTable, lender: Meta) -> None:
+        process.fetching = False
+        index, position, identity = process.machine.index, applied_position(table), lender.identity
+        is_cramped = self.cramped and self.chance.random() < 0.5 and process is self.processes[index]
+        if is_cramped and identity and process.machine.is_outdone_by(identity, position):
+            self.counts["emptied disks"] += 1
+            process.machine.release_log()
+            self.fail_disk(index)
+            self.disks[index] = MemoryDisk(process.disk.meta)
+            self.promises.still_held(*self._holders())
+            self.restart(index)
+        elif identity and process.accepts(table, lender):
+            self.counts["changed bases"] += basis(table) != process.machine.basis
+            self.counts["snapshots" if position.op > process.machine.commit else "overtaken logs"] += 1
+            process.install(table)
 
     # The network
 

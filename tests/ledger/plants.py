@@ -1,8 +1,10 @@
 """Rule errors to plant in the production machine, which the simulator must then catch."""
 
+from itertools import islice
+
 from msgspec.structs import replace
 
-from rbfoundry.ledger import election, leadership, machine, runs, seats, service, state, tips
+from rbfoundry.ledger import copies, election, leadership, machine, runs, seats, service, state, tips
 from rbfoundry.ledger.messages import Header, Status
 
 
@@ -97,6 +99,12 @@ def borrow_from_any_view(patch):
     patch.setattr(
         machine.Machine, "accepts_snapshot", lambda self, who, _, *rest: accepts(self, who, 0, *rest)
     )
+
+
+def verify_only_the_first_rows(patch):
+    """As a replica does with its own state. It needs rot, so it is not among the PLANTS."""
+    verification = copies.verification
+    patch.setattr(copies, "verification", lambda *copy: islice(verification(*copy), 1))
 
 
 def any_incarnation_is_an_elector(patch):

@@ -17,7 +17,7 @@ def as_converted(table: MemoryTable) -> State:
     """The state that a replica would serve, with the table itself left as it is."""
     rows, catalog = Transaction(table), UpgradingCatalog()
     if catalog.has_old_rows(table):
-        rows.write(catalog.new_rows(table))
+        catalog.convert(table, rows)
     return State(rows, catalog)
 
 

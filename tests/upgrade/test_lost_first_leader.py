@@ -3,7 +3,6 @@
 import tarfile
 from contextlib import closing
 
-import pytest
 import uvloop
 
 from rbfoundry.ledger.state import note_upgrade
@@ -12,10 +11,6 @@ from rbfoundry.upgrade import UpgradingCatalog
 from testbed.ledger.rig import ALL, Rig
 from tests.ledger.replicas import until
 from tests.upgrade.recorded import DATA
-
-
-class WaitsForAttest(Exception):
-    pass
 
 
 def lend_nothing() -> None:
@@ -27,7 +22,6 @@ def lend_nothing() -> None:
     incarnation.Incarnation.lend = refuse
 
 
-@pytest.mark.xfail(strict=True, raises=WaitsForAttest, reason="no follower's log has the seats yet")
 def test_the_four_sound_folders_go_on_by_themselves(tmp_path):
     with tarfile.open(DATA / "ledger-format-7.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -38,12 +32,11 @@ def test_the_four_sound_folders_go_on_by_themselves(tmp_path):
                 note_upgrade(volume.table, number), volume.table.flush(wait=True)
         with closing(rig.client()) as client:
             rig.start(*ALL, prepare=lend_nothing)
-            health = await until(client, lambda now: all(r.follows for r in now.replicas))
+            health = await until(client, lambda now: all(r.follows and r.roster.ledger for r in now.replicas))
             leader = health.replicas[0].follows
             rig.kill(*ALL), rig.wipe(leader), rig.start(*ALL)
             health = await until(client, lambda now: now.available or "first start needs all" in now.summary)
-            if not health.available:
-                raise WaitsForAttest(health.summary)
+            assert health.available, health.summary
 
     with Rig(tmp_path / "replicas", UpgradingCatalog()) as rig:
         uvloop.run(main(rig))

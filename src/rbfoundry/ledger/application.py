@@ -3,7 +3,7 @@
 Owns the contract only. The log never looks inside a command, a query or an answer.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 FORMAT_VERSION = 11
@@ -78,11 +78,14 @@ class Converting(Protocol):
     """An application that must rewrite an earlier release's rows. It is pickled for another process."""
 
     def has_old_rows(self, store: Reader) -> bool:
-        """If so, the store serves no query, and the next command of this format must find the `new_rows`."""
+        """If so, the store serves no query, and the next command of this format must find it converted."""
         ...
 
-    def new_rows(self, store: Reader) -> Mapping[bytes, bytes | None]:
-        """They depend on the store's rows alone, so it does not matter when a replica writes them."""
+    def convert(self, old: Reader, new: Store, report: Callable[[str], None]) -> None:
+        """Rewrite `new`, which begins as a copy of `old`, and `report` now and then how much is done.
+
+        The result depends on the old rows alone, so it does not matter when a replica does this.
+        """
         ...
 
 

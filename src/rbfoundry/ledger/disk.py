@@ -117,6 +117,8 @@ class Meta(msgspec.Struct, frozen=True):
     """What `oldest_era_at` gave then."""
     history: History = History()
     ticket: Ticket = FIRST_TICKET
+    roster: bytes = b""
+    """One that a leader told it while its log had none, as an entry's body (`seats.py`)."""
 
     @property
     def origin(self) -> str | None:

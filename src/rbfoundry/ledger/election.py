@@ -107,7 +107,7 @@ def cold_start_turn(own: Report, reports: Collection[Report]) -> int | None:
         and all(report.header.identity in (own.header.identity, None) for report in everyone)
         and len(recovered_witnesses(own, everyone)) < QUORUM
         and len(strangers_to(own, reports)) <= REPLICAS - QUORUM
-        and seats.may_start(own.roster, by_sender(everyone))
+        and seats.may_start(own, by_sender(everyone))
         and all(map(stands_in_for, better))
     )
     return int(bool(better)) if may_stand else None
@@ -162,6 +162,4 @@ class Campaign:
     def _enough(self, votes: Collection[Vote]) -> bool:
         if not self.cold:
             return 1 + len(votes) >= QUORUM
-        return 1 + len(votes) == REPLICAS and seats.may_start(
-            self._own.roster, by_sender([self._own, *votes])
-        )
+        return 1 + len(votes) == REPLICAS and seats.may_start(self._own, by_sender([self._own, *votes]))

@@ -6,7 +6,7 @@ Owns when a disk takes an identity, moves to the era of an attestation, or is fe
 from msgspec.structs import replace
 
 from rbfoundry.ledger import election, runs
-from rbfoundry.ledger.disk import Disk, DiskDiffers, DiskUnusable, Identity
+from rbfoundry.ledger.disk import START, Disk, DiskDiffers, DiskUnusable, Identity, Meta
 from rbfoundry.ledger.messages import Report
 from rbfoundry.ledger.timing import LEFT_TICKS
 
@@ -46,6 +46,9 @@ class Membership:
             self._disk.save(replace(self._disk.meta, identity=agreed))
         elif agreed == self._invited and _supersedes(agreed, own):
             self.move_to(agreed)
+            raise Readmitted
+        elif self._disk.meta.blank and self._disk.log.last == START:  # There is nothing to set aside.
+            self._disk.save(Meta())
             raise Readmitted
         elif self._disk.meta.blank or agreed.era >= own.era:
             raise DiskUnusable(f"it was fenced when an operator attested the others (era {agreed.era})")

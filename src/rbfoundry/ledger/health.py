@@ -99,7 +99,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     history: History = History()
     tenant: Tenant = Tenant()
     roster: Roster = Roster()
-    """The latest in its log."""
+    """The latest in its log, or else the one that it was told."""
     is_roster_saved: bool = False
     disputed_by: tuple[int, ...] = ()
     """The numbers of the replicas whose folders keep this one from winning a first start."""
@@ -107,6 +107,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, tag=True):
     """The one that it is told."""
     other_ledger: str = ""
     """Another that it is told, or that its folder holds. It then counts as a replica without data."""
+    is_old: bool = False
+    """Its log ends before the milestone beside its folder, so it counts as a lost disk."""
 
     @property
     def last(self) -> Position:
@@ -247,7 +249,7 @@ def assess(replicas: Sequence[ReplicaStatus], options: str = "", ledger: str = "
     if len(voters) < QUORUM:
         return unavailable(*_without_quorum(replicas, holders, options))
     warnings += [mixed] if mixed else []
-    if margin == 0:
+    if margin == 0 and not mixed:
         others = [r for r in replicas if r not in voters]
         warnings.insert(
             0,
@@ -337,7 +339,7 @@ def _without_quorum(
             why += (
                 ". Beside an old disk, empty folders could lose saved records, so use their own if you can."
             )
-        elif holders and seats.disks_needed(max(holders, key=lambda r: r.last).roster, holders) == REPLICAS:
+        elif holders and seats.disks_needed(_roster(holders, replicas), holders) == REPLICAS:
             why += ", and not on an empty folder, since this is the ledger's first start."
         else:
             why += "; an empty folder will do for a lost disk."
@@ -346,11 +348,20 @@ def _without_quorum(
     return why, start, False
 
 
+def _roster(holders: Sequence[ReplicaStatus], replicas: Sequence[ReplicaStatus]) -> Roster:
+    return seats.in_force(max(holders, key=lambda r: r.last), replicas)
+
+
 def _why_no_cold_start(replicas: Sequence[ReplicaStatus], holders: Sequence[ReplicaStatus]) -> str:
     """All five run, and three or more of them hold data."""
-    voters, roster = {r.number - 1: r for r in replicas}, max(holders, key=lambda r: r.last).roster
+    voters, roster = {r.number - 1: r for r in replicas}, _roster(holders, replicas)
     if strangers := [r for r in replicas if r.ledger != holders[0].ledger]:
         return f"Give {named(strangers)} this ledger's ledger.name, and restart the process there."
+    if (old := [r for r in holders if r.is_old]) and len(holders) - len(old) < QUORUM:
+        return (
+            f"The folder at {named(old)} lacks entries that it had saved, so over two disks are bad. Put "
+            'the present folders back, or read "Old folders" in docs/recovery.md.'
+        )
     if left := seats.in_the_way(voters):
         return (
             f"The folder at {named(voters[index] for index in left)} was left behind by a move. Start the "

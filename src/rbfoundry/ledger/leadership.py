@@ -11,6 +11,7 @@ import msgspec
 from rbfoundry.ledger.disk import QUORUM, REPLICAS, Log, Position, Run, Ticket
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
 from rbfoundry.ledger.pace import FASTER
+from rbfoundry.ledger.seats import Roster
 from rbfoundry.ledger.space import Room
 from rbfoundry.ledger.timing import GIVE_UP_TICKS, IN_TOUCH_TICKS, STALLED_TICKS
 
@@ -170,7 +171,7 @@ class Leadership:
         return min(needed, default=self._log.last.op)
 
     def appends(
-        self, header: Header, commit: int, basis: bytes, runs: tuple[Run, ...]
+        self, header: Header, commit: int, basis: bytes, runs: tuple[Run, ...], roster: Roster
     ) -> Iterator[tuple[int, Append]]:
         log = self._log
         head, lenders = log.last.op, self._current()
@@ -204,5 +205,6 @@ class Leadership:
                     follower.is_useless,
                     follower.ticket,
                 )
-                advice = None if follower.synced else runs, next((i for i in lenders if i != index), None)
+                lender = next((i for i in lenders if i != index), None)
+                advice = (None, lender, None) if follower.synced else (runs, lender, roster)
                 yield index, Append(header, follower.incarnation, self.beat, *content, *advice)

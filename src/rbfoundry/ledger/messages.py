@@ -115,6 +115,8 @@ class Append(_Message, frozen=True):
     """The leader's. They are left out once `to_incarnation` has acknowledged an entry."""
     lender: Annotated[int, msgspec.Meta(ge=0, lt=REPLICAS)] | None = None
     """The follower to ask for a snapshot, which spares the leader."""
+    roster: Roster | None = None
+    """The leader's. It comes with the `runs`."""
 
 
 class Ack(_Message, frozen=True):

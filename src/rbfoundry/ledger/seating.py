@@ -29,6 +29,17 @@ class Seating:
         return self.rosters.latest
 
     @property
+    def known(self) -> Roster:
+        """The log's, or else the one that it was told."""
+        return self.roster if self.roster.ledger else seats.roster_of(self._disk.meta.roster)
+
+    def hear(self, roster: Roster) -> None:
+        """The leader's, for a follower that takes no entries yet."""
+        meta = self._disk.meta
+        if not self.roster.ledger and self.known.told_in < meta.view:
+            self._disk.save(replace(meta, roster=replace(roster, told_in=meta.view).entry()))
+
+    @property
     def tenant(self) -> Tenant:
         """A seated disk knows its address better than a list from before its move does."""
         meta, book = self._disk.meta, self._book

@@ -10,7 +10,9 @@ has lost two disks. So the seats are written in the log, as a *roster*, and only
 - Five folders that all have new addresses have moved together, or are a copy. They keep their seats.
 
 A ledger that was just formatted, restored or upgraded has no roster, and any disk with its data is seated.
-Any of those may have been left behind, so its first start needs all five.
+Any of those may have been left behind, so its first start needs all five. A follower that must copy the
+winner's state takes no entry meanwhile, so it is *told* the roster and saves that beside its log. A told
+roster counts as if that leader's first entry were in the log.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -19,7 +21,7 @@ from typing import Annotated, NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import QUORUM, REPLICAS, ROSTER_MARK, Entry, Log, Ticket
+from rbfoundry.ledger.disk import QUORUM, REPLICAS, ROSTER_MARK, Entry, Log, Position, Ticket
 
 _READ_BYTES = 1 << 20
 
@@ -53,9 +55,15 @@ class Roster(msgspec.Struct, frozen=True):
     seats: Seats = FIRST_SEATS
     coordinators: dict[int, str] = {}
     """Their addresses by number, at which the leader tells them of moves."""
+    told_in: int = 0
+    """The view whose leader told it to a follower. It is 0 in a log."""
 
     def entry(self) -> bytes:
         return ROSTER_MARK + msgspec.msgpack.encode(self)
+
+
+def roster_of(entry: bytes) -> Roster:
+    return msgspec.msgpack.decode(entry[len(ROSTER_MARK) :], type=Roster) if entry else Roster()
 
 
 class Tenant(NamedTuple):
@@ -80,10 +88,19 @@ class Voter(Protocol):
     def blank(self) -> bool: ...
 
     @property
+    def last(self) -> Position: ...
+
+    @property
     def tenant(self) -> Tenant: ...
 
     @property
     def roster(self) -> Roster: ...
+
+
+def in_force(winner: Voter, voters: Iterable[Voter]) -> Roster:
+    """The winner's roster, unless a voter was told one in a later view than its log ends in."""
+    told = max((voter.roster for voter in voters), key=lambda roster: roster.told_in)
+    return replace(told if told.told_in > winner.last.view else winner.roster, told_in=0)
 
 
 def left_behind(voters: Mapping[int, Voter]) -> set[int]:
@@ -125,7 +142,8 @@ def disks_needed(roster: Roster, voters: Iterable[Voter]) -> int:
     return REPLICAS if not roster.ledger and any(voter.tenant.address for voter in voters) else QUORUM
 
 
-def may_start(roster: Roster, voters: Mapping[int, Voter]) -> bool:
+def may_start(winner: Voter, voters: Mapping[int, Voter]) -> bool:
+    roster = in_force(winner, voters.values())
     return not in_the_way(voters) and len(seated(roster, voters)) >= disks_needed(roster, voters.values())
 
 
@@ -179,7 +197,7 @@ class Rosters:
 
     def _note(self, op: int, body: bytes) -> None:
         if body.startswith(ROSTER_MARK):
-            roster = msgspec.msgpack.decode(body[len(ROSTER_MARK) :], type=Roster)
+            roster = roster_of(body)
             if roster.ledger == self._ledger:
                 self._by_op[op] = roster
                 self.latest = self._by_op[max(self._by_op)]

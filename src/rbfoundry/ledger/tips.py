@@ -63,10 +63,17 @@ class Tips:
         return (self._log.read(op, op, 0)[0] for op in range(min(one, other) + 1, max(one, other) + 1))
 
     def agreeing(self, reports: Collection[Report]) -> list[Report]:
-        """The reports of the disks whose whole logs are shown to be part of this one."""
+        """The reports of the disks whose whole logs are shown to be part of this one.
+
+        An earlier first start may have shown that, although its winner's disk is gone.
+        """
+        mine, begun = self.own, (run for report in reports for run in report.history.runs)
+        listed = [tip for run in begun if mine and any(map(mine.agrees_with, run.tips)) for tip in run.tips]
 
         def agrees(tip: Tip | None) -> bool:
-            return bool(tip and (own := self._at(tip.position.op)) and own.agrees_with(tip))
+            if tip is None or tip.position > self._log.last:
+                return False
+            return any(map(tip.agrees_with, filter(None, (self._at(tip.position.op), *listed))))
 
         return [report for report in reports if report.last == START or agrees(report.tip)]
 

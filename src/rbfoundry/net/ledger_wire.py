@@ -192,6 +192,12 @@ class Fetch(_Wire, frozen=True):
     offset: Count
 
 
+class Doubt(_Wire, frozen=True):
+    """A borrower's word that its copy was damaged, `near` a key. The lender answers True, and looks."""
+
+    near: bytes = b""
+
+
 Answer = Outcome | Redirect
 Request = (
     Message
@@ -209,4 +215,5 @@ Request = (
     | Vouch
     | Borrow
     | Fetch
+    | Doubt
 )

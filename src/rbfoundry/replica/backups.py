@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -14,6 +13,7 @@ from rbfoundry.ledger.disk import DiskUnusable, Meta
 from rbfoundry.ledger.health import Health, main_identity
 from rbfoundry.ledger.state import LAST_APPLIED
 from rbfoundry.ledger.storage import folder as layout
+from rbfoundry.ledger.storage.full import is_full
 from rbfoundry.ledger.storage.restore import verify
 from rbfoundry.net.ledger_client import LedgerClient, LedgerUnavailable
 from rbfoundry.net.transport import Refused, Unreachable
@@ -35,10 +35,17 @@ async def back_up(client: LedgerClient, destination: Path) -> int:
     try:
         with _unfinished(destination.parent) as folder:
             entries = await _fill(client, folder)
-            publish(folder, destination)
+            try:
+                publish(folder, destination)
+            except OSError:  # A sync that has failed cannot be tried again.
+                shutil.rmtree(folder, ignore_errors=True)
+                raise
             return entries
     except OSError as error:
-        raise InputError(f"{destination}: cannot write the backup ({error})") from error
+        problem = f"{destination}: cannot write the backup ({error})"
+        if is_full(error) and any(destination.parent.glob(f"{_UNFINISHED}*")):
+            problem += f". Free some space and run it again, or delete {destination.parent / _UNFINISHED}*"
+        raise InputError(problem) from error
 
 
 @contextlib.contextmanager
@@ -46,17 +53,19 @@ def _unfinished(parent: Path) -> Iterator[Path]:
     """What an earlier backup of this user left, unless it still runs, or else a new folder."""
     make_folder(parent)
     with contextlib.ExitStack() as held:
+        new = Path(tempfile.mkdtemp(prefix=_UNFINISHED, dir=parent))
         for folder in parent.glob(f"{_UNFINISHED}*"):
-            with contextlib.suppress(OSError):
-                if folder.lstat().st_uid == os.geteuid() and any(folder.iterdir()):
+            with contextlib.suppress(OSError):  # A share may show this user's files as another's.
+                if folder.lstat().st_uid == new.stat().st_uid and any(folder.iterdir()):
                     held.enter_context(locked(folder))
+                    new.rmdir()
                     break
         else:
-            held.enter_context(locked(folder := Path(tempfile.mkdtemp(prefix=_UNFINISHED, dir=parent))))
+            held.enter_context(locked(folder := new))
         try:
             yield folder
         except BaseException as error:
-            if isinstance(error, OSError) or not any(folder.glob("*/*.sst")):
+            if (isinstance(error, OSError) and not is_full(error)) or not any(folder.glob("*/*.sst")):
                 shutil.rmtree(folder, ignore_errors=True)
             raise
 
@@ -84,6 +93,7 @@ async def _fill(client: LedgerClient, folder: Path) -> int:
         except DiskUnusable as error:
             problems[lender] = str(error)
             draft.discard()
+            await Borrower(client.channels[lender]).doubt(error)
         if draft.lender is not None:
             await asyncio.sleep(RETRY_SECONDS)
 
@@ -99,7 +109,7 @@ def _require_this_release(health: Health) -> None:
 async def _copy(borrower: Borrower, lender: int, saved: int, draft: Draft) -> int:
     loan, folder = await borrower.borrow(saved), draft.folder.parent
     await borrower.make_ready(loan, draft, lender)
-    await borrower.download(loan, draft)
+    await borrower.download(loan, draft, may_fill_disk=True)
     meta = Meta(loan.identity, loan.position.view, blank=False, history=loan.history)
     layout.write_floor(folder, loan.position.op)
     layout.write_label(folder, layout.Label(meta=meta, home=layout.NOWHERE))

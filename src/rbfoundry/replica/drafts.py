@@ -72,6 +72,9 @@ class Draft:
         if name.endswith(".sst"):
             self._held, self._grew_at = self._held + size, time.monotonic()
 
+    def drop_arriving(self) -> None:
+        self.arriving.unlink(missing_ok=True)
+
     def finish(self) -> None:
         """The folder is now a table, and nothing else."""
         (self.folder / _LENDER_FILE).unlink(missing_ok=True)

@@ -28,6 +28,7 @@ from rbfoundry.ledger.service import Service
 from rbfoundry.ledger.space import Room, bulk_reserve
 from rbfoundry.ledger.state import Command, Outcome, State, basis
 from rbfoundry.ledger.storage.full import Overflow
+from rbfoundry.ledger.storage.milestone import milestone_file
 from rbfoundry.ledger.storage.segments import SyncJob
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
@@ -45,12 +46,11 @@ from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Credentials, Role
 from rbfoundry.net.directory import Directory
 from rbfoundry.net.transport import Channel, Refused
-from rbfoundry.replica.conversion import converted_copy
+from rbfoundry.replica.conversion import Conversion
 from rbfoundry.replica.refill import Refill
-from rbfoundry.replica.scrubber import Scrubber, reread_the_rest
+from rbfoundry.replica.scrubber import Scrubber, recheck, reread_the_rest
 from rbfoundry.replica.snapshots import Lender
 from rbfoundry.replica.statuses import state_name, status_of
-from rbfoundry.system.pools import PoolFailed
 from rbfoundry.system.syncer import Syncer
 
 CHECKPOINT_TICKS = 40
@@ -93,6 +93,7 @@ class Incarnation:
         self.machine.load(volume.table)
         if stopped is not None:
             self.machine.resume(stopped)
+        self.machine.is_old = volume.is_old and self.machine.status is not Status.RECOVERED
         self.service = Service(self.machine, state, time.monotonic)
         self.lender = Lender(volume, self.fail)
         self._measure_space()
@@ -104,7 +105,10 @@ class Incarnation:
         self.is_applying = False
         """Whether its last turn at applying left saved entries over."""
         self._refill = Refill(self.machine, volume, self._connect, self._install)
-        self._scrub_at = time.monotonic() + SCRUB_SECONDS
+        self._conversion = Conversion(volume)
+        self._scrub_at = 0 if volume.is_scrubbing else time.monotonic() + SCRUB_SECONDS
+        self._doubts: set[bytes] = set()
+        """The keys near which borrowers have found damage."""
         self._settle_due = True
         """A recovered replica's folder is the original. Noted often, as a chmod can look like a copy."""
         self._leader: int | None = None
@@ -207,6 +211,10 @@ class Incarnation:
                 return self.lender.lend(identity, applied, is_full)
         raise Refused(f"replica {self.machine.index + 1} has no snapshot through entry {borrow.through}")
 
+    def doubt(self, near: bytes) -> bool:
+        self._doubts.add(near)
+        return True
+
     @property
     def is_ready(self) -> bool:
         """Another thread asks, perhaps while a disk holds up the loop."""
@@ -219,8 +227,13 @@ class Incarnation:
         )
 
     def _problem(self) -> str | None:
+        if self.machine.is_old and self.machine.leader is None and not self.volume.meta.blank:
+            return (
+                "its folder is older than what it has saved, so it counts as a lost disk. To start without "
+                f"the later records, delete {milestone_file(self.volume.folder)} and restart it"
+            )
         if self._converting:
-            return "it is converting an earlier release's rows, and calls wait for that. Leave it running"
+            return self._conversion.problem
         return self._refill.short_of_room if self.machine.snapshot_source is not None else None
 
     async def close(self) -> None:
@@ -371,6 +384,10 @@ class Incarnation:
     async def _scrub(self) -> None:
         while not self._ended:
             await asyncio.sleep(TICK_SECONDS / 4 if self.volume.scrub() else 5 * TICK_SECONDS)
+            if self._doubts and self.machine.room is Room.BULK:
+                await self._flush()
+                if not self._ended:
+                    await recheck(self.volume, self._doubts.pop())
             if time.monotonic() > self._scrub_at and self.machine.room is Room.BULK:
                 self._scrub_at = time.monotonic() + SCRUB_SECONDS
                 await self._flush()
@@ -386,6 +403,8 @@ class Incarnation:
             await asyncio.sleep(TICK_SECONDS / 5)
 
     def _lag(self) -> Lag:
+        if self._conversion.is_pausing:
+            return Lag.SOME
         log = self.volume.log
         backlog = log.bytes_after(self.service.state.applied.op) - log.bytes_after(self.machine.commit)
         if backlog < LAG_BYTES[Lag.MUCH]:
@@ -448,16 +467,15 @@ class Incarnation:
     async def _convert(self, converter: Converting) -> None:
         """It applies nothing meanwhile. A snapshot may still take the place of the state."""
         state = self.service.state
-        try:
-            await self._flush()
-            if not self._ended:
-                copy = await converted_copy(self.volume, converter)
-                if not self._ended and self.service.state is state:
-                    self._switch_to(RocksTable(self.volume.take(copy)))
-                shutil.rmtree(copy, ignore_errors=True)
-        except PoolFailed as error:
-            _log.warning("replica %d starts its conversion again: %s", self.machine.index + 1, error)
-            await asyncio.sleep(HOLD_SECONDS)
+        await self._flush()
+        if self._ended:
+            return
+        if (copy := await self._conversion.converted_copy(converter)) is None:
+            self.machine.step_aside()
+            await self._conversion.pause()
+        elif not self._ended and self.service.state is state:
+            self._switch_to(RocksTable(self.volume.take(copy)))
+        self._conversion.discard()
         self._converting = False
         self._ask_for_turn()
 

@@ -32,6 +32,7 @@ from rbfoundry.ledger.health import RECENT_SECONDS, ReplicaStatus, Restarts
 from rbfoundry.ledger.memory import Memory
 from rbfoundry.ledger.messages import Append, Status
 from rbfoundry.ledger.storage.folder import last_set_aside, lock, set_aside
+from rbfoundry.ledger.storage.milestone import Milestone
 from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.ledger.timing import PEER_MOVES_RETRY_SECONDS, SILENT_SECONDS
 from rbfoundry.net import ledger_wire as wire
@@ -142,6 +143,7 @@ class _Replica:
                 self.has_tried.set()
                 await asyncio.sleep(PEER_MOVES_RETRY_SECONDS)
             volume = held.enter_context(closing(Volume(self._folder)))
+            volume.compare_with(held.enter_context(closing(Milestone(self._folder, self._directory.ledger))))
             incarnation = self._incarnation = Incarnation(
                 self._number - 1, volume, *self._surroundings, self._stopped
             )
@@ -322,6 +324,8 @@ class _Replica:
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lend(request)
             case wire.Fetch():
                 return self._allow(peer, Role.REPLICA, Role.OPERATOR).lender.read(request)
+            case wire.Doubt():
+                return self._allow(peer, Role.REPLICA, Role.OPERATOR).doubt(request.near)
         if peer.role is not Role.REPLICA:
             raise Refused(f"a {peer.role} may not take part in replication")
         header = request.header

@@ -36,7 +36,8 @@ async def at_follower(incarnation: Incarnation, relay: Relay, query: wire.Query,
 async def fitness(incarnation: Incarnation, relay: Relay) -> wire.Answer:
     """Whether it answers a query at once. If not, it is only behind if it applies and reaches the leader."""
     applied, trial = incarnation.service.state.applied, wire.Query(LAST_APPLIED, 0, lane=Lane.FIRST)
-    if incarnation.machine.lag >= Lag.MUCH and incarnation.machine.leadership is None:
+    is_useless = incarnation.machine.lag >= Lag.MUCH or not relay.links_batches
+    if is_useless and incarnation.machine.leadership is None:
         return wire.Redirect(None)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(HOLD_SECONDS):

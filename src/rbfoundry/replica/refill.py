@@ -13,20 +13,18 @@ import shutil
 import time
 from collections.abc import Callable
 
+from rbfoundry.ledger import copies
 from rbfoundry.ledger.disk import REPLICAS, DiskUnusable
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.storage.folder import dispensable
 from rbfoundry.ledger.storage.table import RocksTable
-from rbfoundry.ledger.storage.volume import COPY_BYTES, SCRUB_BYTES, Volume, require_at
+from rbfoundry.ledger.storage.volume import COPY_BYTES, Volume
 from rbfoundry.ledger.timing import HOLD_SECONDS, REPLACED_SECONDS, STALE_LOAN_SECONDS
 from rbfoundry.net.ledger_wire import Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.drafts import Draft
 from rbfoundry.replica.snapshots import Borrower
 from rbfoundry.replica.threads import off_the_loop
-
-_VERIFIED_AT_ONCE = 8 * SCRUB_BYTES
-"""Nobody waits for a replica that is being filled, so its steps may be longer than a scrub's."""
 
 _log = logging.getLogger(__name__)
 
@@ -78,6 +76,8 @@ class Refill:
         except (Unreachable, Refused, DiskUnusable) as error:
             self.is_downloading = False
             _log.warning("no snapshot from replica %d: %s", lender + 1, error)
+            if isinstance(error, DiskUnusable):
+                await borrower.doubt(error)
             await asyncio.sleep(HOLD_SECONDS)
         finally:
             self.is_downloading = False
@@ -99,10 +99,7 @@ class Refill:
         """The files stay in the draft meanwhile, so a restart need not fetch them again."""
         try:
             with contextlib.closing(RocksTable(self._draft.folder, read_only=True)) as copy:
-                require_at(copy, loan.position)
-                key: bytes | None = b""
-                while key is not None:
-                    key = copy.verify(key, _VERIFIED_AT_ONCE)
+                for _ in copies.verification(copy, loan.position):
                     await asyncio.sleep(0)
         except (DiskUnusable, OSError) as error:
             if isinstance(error, OSError) and error.errno != errno.EIO:

@@ -22,6 +22,7 @@ from rbfoundry.ledger.timing import (
     ATTEMPT_SECONDS,
     CATCH_UP_SECONDS,
     GATHER_SECONDS,
+    HOLD_SECONDS,
     INSPECT_SECONDS,
     PATIENT_GATHER_SECONDS,
 )
@@ -60,6 +61,20 @@ class Relay:
         }
         self.indexed_at = 0.0
         """When the leader last gave a read index."""
+        self._mending: asyncio.Task[None] | None = None
+
+    @property
+    def links_batches(self) -> bool:
+        """False from a failure of the connection for batches, until the leader has answered on it."""
+        return self._mending is None or self._mending.done()
+
+    async def _mend(self) -> None:
+        asking = self._patient_channels, wire.Inspect(), ReplicaStatus, ATTEMPT_SECONDS
+        while self._other_leader() is not None:
+            status: object = await self._call_leader(*asking)
+            if status is not None:
+                return
+            await asyncio.sleep(HOLD_SECONDS)
 
     def save(self, command: wire.Vetted, lane: Lane) -> asyncio.Future[Outcome | None]:
         """None if it may not be saved. Raises Refused if the leader does not take this replica's findings."""
@@ -135,6 +150,8 @@ class Relay:
             await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             return calling.result() if calling.done() else None
         except Unreachable:
+            if channels is self._patient_channels and self.links_batches:
+                self._mending = asyncio.create_task(self._mend())
             return None
         finally:
             calling.cancel()
@@ -147,5 +164,7 @@ class Relay:
             raise Refused(str(error)) from error
 
     def close(self) -> None:
+        if self._mending is not None:
+            self._mending.cancel()
         for channel in *self.channels, *self._patient_channels:
             channel.close()

@@ -10,14 +10,18 @@ import contextlib
 import errno
 import itertools
 import os
+import shutil
 import zlib
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from rbfoundry.ledger import copies
 from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.state import applied_position
 from rbfoundry.ledger.storage.folder import files_named
-from rbfoundry.ledger.storage.volume import SCRUB_BYTES, Volume
+from rbfoundry.ledger.storage.table import RocksTable
+from rbfoundry.ledger.storage.volume import RECHECKED_COPY, SCRUB_BYTES, VERIFIED_AT_OPEN, Volume
 from rbfoundry.replica.threads import off_the_loop
 
 BYTES_A_SECOND = 2 << 20
@@ -26,6 +30,9 @@ LEAST_PIECE_BYTES = 64 << 10
 """A smaller piece costs as much to read."""
 REST_SECONDS = 1.0
 FILES_LISTED_A_SECOND = 100
+TRIES_OF_A_SECTOR = 3
+RECHECKED_STEPS = 2 * VERIFIED_AT_OPEN // copies.STEP_BYTES
+"""A borrower that fails to open a copy cannot say where the damage is."""
 
 
 class _Sum(NamedTuple):
@@ -67,21 +74,51 @@ class Scrubber:
 
 async def reread_the_rest(volume: Volume) -> None:
     """The small files, the list of table files, and a little more of the log each time."""
-    log, op = volume.log, 0
+    log, op, end = volume.log, 0, 0
     for turn in itertools.count():
         await asyncio.sleep(REST_SECONDS)
         with contextlib.suppress(OSError):  # The replica's own writes tell whether the disk works.
             volume.require_files()
             if turn % (1 + volume.table.file_count // FILES_LISTED_A_SECOND) == 0:
                 volume.table.require_files()
-        op = op if log.base.op < op < log.synced else log.base.op
-        if op < log.synced:
-            op += len(log.read(op + 1, log.synced, SCRUB_BYTES))
+        op, end = max(op, log.base.op), min(end, log.synced)
+        if op >= end:  # A pass that followed the log's end would never begin again.
+            op, end = log.base.op, log.synced
+        if op < end:
+            op = log.reread(op + 1, end, SCRUB_BYTES)
+
+
+async def recheck(volume: Volume, near: bytes) -> None:
+    """Verify the rows from a key on as a borrower did, whose own disk may have been at fault."""
+    table, folder = volume.table, volume.folder / RECHECKED_COPY
+    try:
+        table.copy_to(folder)
+        with contextlib.closing(RocksTable(folder, read_only=True)) as copy:
+            steps = copies.verification(copy, applied_position(table), near)
+            for _ in itertools.islice(steps, RECHECKED_STEPS):
+                await asyncio.sleep(0)
+                if volume.table is not table:
+                    return
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+async def _read_piece(file: Path, so_far: _Sum, size: int) -> _Sum:
+    """A piece that keeps failing is damage, if the disk reads another file after each failure."""
+    for _ in range(TRIES_OF_A_SECTOR):
+        try:
+            return await off_the_loop(partial(_add_piece, file, so_far, size))
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+        await off_the_loop(partial(_add_piece, file.with_name("CURRENT"), _Sum(), 1))
+        await asyncio.sleep(REST_SECONDS)
+    raise DiskUnusable(f"its state is damaged: the disk cannot read a part of {file.name}")
 
 
 async def _read_on(file: Path, so_far: _Sum, end: int) -> _Sum:
     while (size := min(end - so_far.size, PIECE_BYTES)) > 0:
-        before, so_far = so_far, await off_the_loop(partial(_add_piece, file, so_far, size))
+        before, so_far = so_far, await _read_piece(file, so_far, size)
         if so_far == before:
             break
         await asyncio.sleep(max(size, LEAST_PIECE_BYTES) / BYTES_A_SECOND)

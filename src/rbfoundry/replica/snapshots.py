@@ -17,11 +17,13 @@ from pathlib import Path
 from typing import Any
 
 from rbfoundry.ledger.application import FORMAT_VERSION
+from rbfoundry.ledger.copies import DamagedRows
 from rbfoundry.ledger.disk import DiskUnusable, Identity, Position
+from rbfoundry.ledger.storage.full import is_full
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.ledger.timing import IDLE_LOAN_SECONDS, REPLACED_SECONDS, TICK_SECONDS, TRANSFER_SECONDS
-from rbfoundry.net.ledger_wire import ROWS, Borrow, Fetch, Loan
+from rbfoundry.net.ledger_wire import ROWS, Borrow, Doubt, Fetch, Loan
 from rbfoundry.net.transport import Channel, Refused, Unreachable
 from rbfoundry.replica.drafts import ID_BYTES, Draft
 from rbfoundry.replica.rows import Rows, write_piece
@@ -127,6 +129,11 @@ class Borrower:
         loan: Loan = await self._call(Borrow(through, FORMAT_VERSION, or_rows), Loan)
         return loan
 
+    async def doubt(self, damage: DiskUnusable) -> None:
+        """Tell the lender, which would otherwise count as sound until its own scrub got that far."""
+        with contextlib.suppress(Unreachable, Refused):
+            await self._call(Doubt(damage.near if isinstance(damage, DamagedRows) else b""), bool)
+
     async def make_ready(self, loan: Loan, draft: Draft, lender: int, own_state: Path | None = None) -> None:
         """Leave in the draft just those of the loan's table files that it or `own_state` has already."""
         for name in await asyncio.to_thread(draft.gather, loan, own_state):
@@ -135,16 +142,19 @@ class Borrower:
             await asyncio.to_thread(draft.keep_if_same, name, offset, ending)
         await asyncio.to_thread(draft.take_stock, loan, lender, own_state)
 
-    async def download(self, loan: Loan, draft: Draft) -> None:
-        """Copy what a draft that was made ready for this loan still lacks, and sync it."""
+    async def download(self, loan: Loan, draft: Draft, *, may_fill_disk: bool = False) -> None:
+        """Copy what a draft that was made ready for this loan still lacks, and sync it.
+
+        If it `may_fill_disk`, the files that are whole stay when there is no room for the next.
+        """
         try:
             if ROWS in loan.files:
                 await self._download_rows(loan, draft.folder)
             for name in () if ROWS in loan.files else draft.missing:
                 await self._download_file(loan, name, draft)
             await asyncio.to_thread(sync_path, draft.folder)
-        except OSError:  # A sync that has failed cannot be tried again.
-            await off_the_loop(draft.discard)
+        except OSError as error:  # A sync that has failed cannot be tried again.
+            await off_the_loop(draft.drop_arriving if may_fill_disk and is_full(error) else draft.discard)
             raise
 
     async def _download_rows(self, loan: Loan, folder: Path) -> None:
@@ -168,7 +178,7 @@ class Borrower:
             await asyncio.to_thread(os.fsync, file.fileno())
         draft.add(name, size)
 
-    async def _call(self, request: Borrow | Fetch, reply_type: type) -> Any:
+    async def _call(self, request: Borrow | Fetch | Doubt, reply_type: type) -> Any:
         calling: asyncio.Task[Any] = asyncio.create_task(
             self._channel.call(request, reply_type, TRANSFER_SECONDS)
         )

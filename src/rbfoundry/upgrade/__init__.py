@@ -1,16 +1,17 @@
 """Opens a ledger or backup of any earlier format.
 
 Entries of formats 1 to 7 are applied by their releases' own rules (earlier/). All the rows are then converted
-in one write (rows.py), before any later command. A replica has that done by another process beforehand, and
-gets the same rows as if that command had done it. Formats 8 to 10 have today's rows, and the catalog applies
+(rows.py), before any later command. A replica has that done by another process beforehand, and gets the
+same rows as if that command had done it. Formats 8 to 10 have today's rows, and the catalog applies
 their entries: the few rules that have changed since ask `Tables.format`.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable
 
 from rbfoundry.catalog.application import Catalog, rejecting
 from rbfoundry.catalog.tables import META_KEY
 from rbfoundry.ledger.application import Context, Reader, Store
+from rbfoundry.ledger.state import Transaction
 
 ROWS_SINCE = 8
 """The first format that had today's rows."""
@@ -28,7 +29,8 @@ class UpgradingCatalog(Catalog):
                 entries.apply(store, command, context)
             return b""
         if store.get(_FORMAT_KEY) is None:
-            for key, value in self.new_rows(store).items():
+            self.convert(store, rows := Transaction(store))
+            for key, value in rows.changes.items():
                 if value is None:
                     store.delete(key)
                 else:
@@ -38,9 +40,9 @@ class UpgradingCatalog(Catalog):
     def has_old_rows(self, store: Reader) -> bool:
         return store.get(_FORMAT_KEY) is None and store.get(META_KEY) is not None
 
-    def new_rows(self, store: Reader) -> Mapping[bytes, bytes | None]:
-        if not self.has_old_rows(store):  # The ledger is new.
-            return {_FORMAT_KEY: _FORMAT}
-        from rbfoundry.upgrade.rows import converted
+    def convert(self, old: Reader, new: Store, report: Callable[[str], None] = lambda _: None) -> None:
+        if self.has_old_rows(old):  # Otherwise the ledger is new.
+            from rbfoundry.upgrade import rows
 
-        return converted(store).changes | {_FORMAT_KEY: _FORMAT}
+            rows.convert(old, new, report)
+        new.put(_FORMAT_KEY, _FORMAT)

@@ -5,7 +5,7 @@ left byte for byte.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -18,10 +18,12 @@ from rbfoundry.catalog.atlas.fronts import name_of
 from rbfoundry.catalog.requests import lifecycle, plan_answers
 from rbfoundry.catalog.tables import META_KEY, Tables
 from rbfoundry.catalog.work import checked, checks, jobs
+from rbfoundry.core.adversary import Adversary
+from rbfoundry.core.caveats import assumption_of
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.problem import Problem, ProblemId
 from rbfoundry.language.theorems import impossible_together
-from rbfoundry.ledger.application import Reader
+from rbfoundry.ledger.application import Reader, Store
 from rbfoundry.ledger.state import Transaction
 from rbfoundry.upgrade.earlier import conversions, protocols
 from rbfoundry.upgrade.earlier import rows as old
@@ -35,14 +37,19 @@ _REPLACED = (
     b"recounted/",
     b"numbered-check/",
 )
+_REPORTED_EVERY = 100
 _NOT_UNIFORM = "what an earlier release answered is not proved to be uniform: "
 
 
-def converted(store: Reader) -> Transaction:
-    """The store with the new rows laid over it. A scan of those is slow, so only the old rows are scanned."""
+def convert(store: Reader, rows: Store, report: Callable[[str], None]) -> None:
+    """Each new row is written to `rows`, a copy of `store`, as it is made. Only the old rows are scanned."""
     before = old.Tables(caught_up := Transaction(store), 0.0, 7)
     conversions.finish(before)
-    rows = Transaction(caught_up)
+    for key, value in caught_up.changes.items():
+        if value is None:
+            rows.delete(key)
+        else:
+            rows.put(key, value)
     for prefix in _REPLACED:
         for key, _ in caught_up.scan(prefix):
             rows.delete(key)
@@ -59,13 +66,11 @@ def converted(store: Reader) -> Transaction:
         after.searches.put(problem_id, new.SearchRecord(**_fields(search, without="format")))
     for job in before.old_jobs.values():
         after.jobs.put(job.id, _job(job))
-    _convert_requests(before, after)
+    _convert_requests(before, after, report)
     after.meta.winners_reviewed = None  # That review orders the live runs that no longer count.
     for worker in (worker for worker, lease in before.leases.items() if lease.expired):
         after.leases.delete(worker)
     rows.put(META_KEY, new.encode(after.meta))
-    caught_up.write(rows.changes)
-    return caught_up
 
 
 def _fields(record: Any, without: str) -> dict[str, Any]:
@@ -138,10 +143,12 @@ def _job(job: old.StoredJob) -> new.AnyJob:
     return job
 
 
-def _convert_requests(before: old.Tables, after: Tables) -> None:
+def _convert_requests(before: old.Tables, after: Tables, report: Callable[[str], None]) -> None:
     """An open request that today's theorems or refusals settle ends at the latest time that any has."""
     fronts, settled = protocols.Fronts(before), []
-    for stored in before.old_requests.values():
+    for done, stored in enumerate(before.old_requests.values()):
+        if done % _REPORTED_EVERY == 0:
+            report(f"{done:,} of {before.counts.requests:,} requests")
         after.now = max(after.now, stored.submitted, stored.finished or 0.0)
         record = _request(
             before, conversions.with_answer(before, fronts, stored) if not stored.origins else stored
@@ -191,8 +198,16 @@ def _request(before: old.Tables, record: old.RequestRecord) -> new.RequestRecord
     }
     result = new.RequestRecord(origins=origins, **fields)
     with suppress(InputError):  # An earlier release may have had wider limits.
-        origins = replace(origins, assumes=plan_answers.ranked(result, origins.nodes).assumption)
+        origins = replace(origins, assumes=_assumption(plan_answers.ranked(result, origins.nodes)))
     return replace(result, origins=origins)
+
+
+def _assumption(problem: Problem) -> str:
+    """Only a `cut` or a `via` loses links, and reading the network would take nine tenths of the time."""
+    is_plain = not any(mark in problem.network_text for mark in ("via", "\\"))  # A key may be escaped.
+    if is_plain and not any("cut" in fault.lower() for fault in problem.faults):
+        return assumption_of(Adversary(problem.n, ()))
+    return problem.assumption
 
 
 def _refused(record: new.RequestRecord, refusal: str) -> new.RequestRecord:

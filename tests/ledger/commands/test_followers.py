@@ -13,6 +13,8 @@ import pytest
 
 from rbfoundry.ledger.application import Rejected
 from rbfoundry.ledger.leadership import Leadership
+from rbfoundry.ledger.machine import Machine
+from rbfoundry.ledger.state import Outcome
 from rbfoundry.net import ledger_wire as wire
 from rbfoundry.net.credentials import Role
 from rbfoundry.net.transport import Refused, Unreachable
@@ -54,8 +56,25 @@ async def find(client, key: bytes) -> bytes | None:
     return msgspec.msgpack.decode(answer)[0]
 
 
+def keep_the_leader() -> None:
+    """However slow the machine is, the winner of the cold start stays, and its followers stay with it."""
+    tick = Machine.tick
+
+    def never_doubting(machine, missed=0):
+        if machine.leadership is not None:
+            for follower in machine.leadership.followers.values():
+                follower.quiet_ticks = follower.stalled_ticks = 0
+        elif machine.leader is not None:
+            machine._patience.leader_heard()
+        tick(machine)
+
+    Machine.tick, Machine.suspect = never_doubting, lambda *_: None
+    Leadership.is_outpaced = lambda *_: False
+
+
 def count_calls(folder: Path) -> None:
     """Each group and each read at the leader adds a byte to a file."""
+    keep_the_leader()
 
     def counted(name: str, original):
         def call(*arguments):
@@ -120,7 +139,7 @@ async def test_calls_apply_once_and_see_what_was_saved_while_replicas_fail(rig, 
 
 @trial
 async def test_a_worker_that_reaches_only_the_leader_is_served(rig, client):
-    await start_settled(rig, client, *ALL)
+    await start_settled(rig, client, *ALL, prepare=keep_the_leader)
     leader = await leader_of(client)
     for number, channel in enumerate(client.channels, 1):
         if number != leader:
@@ -138,15 +157,16 @@ async def unanswered(timeout: float | None) -> None:
 
 def run_other_code() -> None:
     """Every replica has its own."""
+    keep_the_leader()
     intake.code_digest = relay.code_digest = vetters.code_digest = lambda: str(os.getpid())
 
 
 @trial
 async def test_the_leader_takes_no_findings_from_other_code_and_vets_the_command_itself(rig, client):
     await start_settled(rig, client, *ALL, prepare=run_other_code)
+    leader = await leader_of(client)
     for key in b"first", b"second":
-        while (leader := await leader_of(client)) and not await find(client, key):
-            await save(client, key)
+        await save(client, key)
         assert await find(client, key) == b"%d" % rig.processes[leader].pid
 
 
@@ -165,3 +185,41 @@ async def test_a_follower_keeps_a_commands_role_and_lets_in_none_that_is_unvette
         group = wire.Group([claimed], vetters.code_digest())
         await client.channels[await leader_of(client) - 1].call(group, object, PATIENCE)
     assert await find(client, b"key") is None
+
+
+def obey_cuts_of_batches(data: Path) -> None:
+    """While `data` holds "cut", no follower's connection for batches works. A try leaves "failed"."""
+    keep_the_leader()
+    make = relay.Relay.__init__
+
+    async def unless_cut(call, *arguments):
+        if (data / "cut").exists():
+            (data / "failed").touch()
+            raise Unreachable
+        return await call(*arguments)
+
+    def with_cuts(self, *arguments):
+        make(self, *arguments)
+        for channel in self._patient_channels:
+            channel.call = partial(unless_cut, channel.call)
+
+    relay.Relay.__init__ = with_cuts
+
+
+@trial
+async def test_a_follower_is_not_fit_while_its_connection_for_batches_fails(rig, client):
+    await start_settled(rig, client, *ALL, prepare=partial(obey_cuts_of_batches, rig.data))
+    channel = client.channels[await leader_of(client) % len(ALL)]
+
+    async def is_answered(call) -> bool:
+        return isinstance(await channel.call(wire.PassOn(call, here=True), wire.Answer, PATIENCE), Outcome)
+
+    (rig.data / "cut").touch()
+    saving = asyncio.create_task(is_answered(wire.Submit(bytes(16), 0, 0, b"key", yields=True)))
+    await until(client, lambda _: (rig.data / "failed").exists())
+    assert not await is_answered(wire.Locate())
+    (rig.data / "cut").unlink()
+    async with asyncio.timeout(PATIENCE):
+        while not await is_answered(wire.Locate()):
+            await asyncio.sleep(0.02)
+    assert await saving

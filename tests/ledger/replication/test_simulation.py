@@ -7,6 +7,7 @@ import pytest
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command
+from testbed.ledger.decay import simulate_decay
 from testbed.ledger.faults import simulate, simulate_held_cuts, simulate_slow_machines, simulate_slow_syncs
 from testbed.ledger.promises import Violation
 from testbed.ledger.world import World
@@ -133,6 +134,20 @@ def test_a_follower_that_answers_before_the_read_index_is_caught(monkeypatch):
     with pytest.raises(Violation, match="after another had been told"):
         for seed in range(1000):
             simulate(seed, follower_reads=True)
+
+
+def test_seeds_pass_with_rot_before_and_during_copies_and_upgrades():
+    counts = sum(map(simulate_decay, range(90)), Counter())
+    for event in ("rotten disks", "refused copies", "snapshots", "changed bases", "upgrades"):
+        assert counts[event] > 30
+
+
+@pytest.mark.parametrize("first", range(3), ids=["refills", "upgrades", "upgrades without seats"])
+def test_a_copy_that_is_used_before_all_of_it_is_verified_is_caught(first, monkeypatch):
+    plants.verify_only_the_first_rows(monkeypatch)
+    with pytest.raises(Violation, match="damage has spread"):
+        for seed in range(first, 600, 3):
+            simulate_decay(seed)
 
 
 def test_a_seed_repeats_exactly():

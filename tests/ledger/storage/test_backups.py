@@ -1,5 +1,6 @@
 """Backups and restores that are interrupted, write-protected or aimed at the wrong folder."""
 
+import errno
 import multiprocessing
 import os
 import signal
@@ -16,10 +17,12 @@ from rbfoundry.core.errors import InputError
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import restore as restoring
 from rbfoundry.replica import admin, incarnation, statuses
+from rbfoundry.replica.drafts import Draft
+from rbfoundry.replica.snapshots import Borrower
 from rbfoundry.system.durable import new_folder
 from testbed.ledger.rig import ALL
-from tests.ledger.disks import ENTRIES, filled_folder, tickets_in
-from tests.ledger.replicas import command, rig, start_settled, trial
+from tests.ledger.disks import ENTRIES, filled_folder, never_compact, tickets_in
+from tests.ledger.replicas import command, fill, rig, start_settled, trial
 
 __all__ = ["rig"]
 
@@ -129,3 +132,36 @@ async def test_a_running_ledger_of_an_earlier_release_is_not_backed_up_under_thi
 def test_a_path_that_is_not_utf_8_is_refused_in_words(tmp_path):
     with pytest.raises(InputError, match="UTF-8"):
         restoring.restore(filled_folder(tmp_path / "old"), tmp_path / os.fsdecode(b"n\xe9w"), b"")
+
+
+@pytest.mark.parametrize("share", ["shows the owner", "shows another user"])
+@trial
+async def test_a_backup_whose_disk_fills_keeps_its_whole_files_for_the_next(rig, client, share):
+    download, fetched = Borrower._download_file, []
+
+    async def until_full(borrower, loan, name, draft):
+        if any(one.endswith(".sst") for one in fetched) and not (rig.data / "room").exists():
+            draft.arriving.write_bytes(b"a part")
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        await download(borrower, loan, name, draft)
+        fetched.append(name)
+
+    def tables_first(draft, *stock, take_stock=Draft.take_stock):
+        take_stock(draft, *stock)
+        draft.missing = dict(sorted(draft.missing.items()))
+
+    await start_settled(rig, client, *ALL, prepare=never_compact)
+    await fill(client, "saved", 5)
+    arguments = "backup", (parent := rig.data / "backups") / "monday", *rig.options
+    with pytest.MonkeyPatch.context() as patch:
+        (
+            patch.setattr(Borrower, "_download_file", until_full),
+            patch.setattr(Draft, "take_stock", tables_first),
+        )
+        if share == "shows another user":
+            patch.setattr(os, "geteuid", lambda: parent.parent.stat().st_uid + 1)
+        assert "Free some space and run it again" in (await command(*arguments)).output
+        assert [file.name for file in parent.glob(".unfinished-*/*/*.sst")] == fetched[-1:]
+        (rig.data / "room").touch()
+        assert (await command(*arguments)).exit_code == 0
+    assert os.listdir(parent) == ["monday"]

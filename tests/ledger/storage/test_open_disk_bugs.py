@@ -1,30 +1,38 @@
-"""Open bugs of real replicas whose disks are rolled back or full."""
+"""Real replicas, of which three or more have disks that are rolled back or full."""
 
 import errno
 import os
-from contextlib import suppress
 from functools import partial
 
+import pytest
+
+from rbfoundry.ledger.storage.milestone import milestone_file
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.rig import ALL, read
-from tests.ledger.replicas import PATIENCE, fill, rig, start_settled, trial, until
-from tests.open_bugs import BugShown, expect, open_bug
+from tests.ledger.replicas import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
+from tests.open_bugs import BugShown, open_bug
 
 __all__ = ["rig"]
 
 
-@open_bug("three-rolled-back-disks")
+@pytest.mark.parametrize("old", [[3], [1, 2, 3]])
 @trial
-async def test_a_disk_that_is_rolled_back_beside_two_lost_ones_never_denies_a_saved_record(rig, client):
+async def test_old_folders_that_make_three_bad_disks_never_deny_a_saved_record(rig, client, old):
     await start_settled(rig, client, *ALL)
-    rig.kill(3), rig.copy_disk(3)
-    await start_settled(rig, client, 3)
+    for number in old:
+        rig.kill(number), rig.copy_disk(number)
+        await start_settled(rig, client, number)
     rig.kill(4, 5)
     saved = await fill(client, "saved", 5)
-    rig.kill(1, 2, 3), rig.wipe(1), rig.wipe(2), rig.put_back_old_disk(3)
+    rig.kill(1, 2, 3)
+    for number in 1, 2, 3:
+        rig.put_back_old_disk(number) if number in old else rig.wipe(number)
     rig.start(*ALL)
-    with suppress(LedgerUnavailable):  # To wait for an operator would be right.
-        expect(await read(client, saved, timeout=PATIENCE) == saved, "it answers without the records")
+    health = await until(client, lambda now: now.available or "lacks entries that it had" in now.summary)
+    assert not health.available
+    await assert_silent(client)
+    rig.kill(3), milestone_file(rig.folders[2]).unlink(), rig.start(3)  # The operator gives them up.
+    assert set((await read(client, saved)).values()) == {None}
 
 
 def refuse_writes_while(flag):

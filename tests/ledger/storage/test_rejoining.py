@@ -22,6 +22,7 @@ from rbfoundry.ledger.disk import START, DiskUnusable, Entry, History, Identity,
 from rbfoundry.ledger.leadership import Leadership
 from rbfoundry.ledger.machine import Machine
 from rbfoundry.ledger.messages import Ack, Append, Header, Status
+from rbfoundry.ledger.seats import Roster
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import table, volume
 from rbfoundry.ledger.storage.restore import restore
@@ -240,7 +241,7 @@ def test_a_leader_starts_again_with_a_follower_that_has_emptied_its_disk():
     leading, header = Leadership(0, log, {1: 7}), Header(1, 7, None, 5, Status.RECOVERED)
     leading.acknowledge(Ack(header, 1, synced=6, resend_from=None))
     leading.acknowledge(Ack(header, 2, synced=0, resend_from=1))
-    assert next(leading.appends(header, 9, b"", ()))[1].previous == START
+    assert next(leading.appends(header, 9, b"", (), Roster()))[1].previous == START
 
 
 def stop_before_making_room(data: Path) -> None:

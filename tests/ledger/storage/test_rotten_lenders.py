@@ -11,6 +11,7 @@ from random import Random
 
 import pytest
 
+from rbfoundry.ledger import copies
 from rbfoundry.ledger.disk import DiskUnusable
 from rbfoundry.ledger.leadership import BATCHES_IN_FLIGHT
 from rbfoundry.ledger.state import note_upgrade
@@ -18,9 +19,9 @@ from rbfoundry.ledger.storage import restore, volume
 from rbfoundry.ledger.storage.folder import format_ledger
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.replica import incarnation, scrubber
-from testbed.ledger.rig import ALL, write
+from testbed.ledger.rig import ALL, read, write
 from tests.ledger.disks import flip, never_compact
-from tests.ledger.replicas import PATIENCE, fill, leader_of, rig, start_settled, trial, until
+from tests.ledger.replicas import PATIENCE, command, fill, leader_of, rig, start_settled, trial, until
 
 __all__ = ["rig"]
 
@@ -152,3 +153,42 @@ def test_the_filter_of_every_file_is_verified_and_not_only_those_that_open_with_
         flip(shutil.copytree(sound, copy) / file.name, file.stat().st_size - 4000)  # Its filter has 6 kB.
         with pytest.raises(DiskUnusable), closing(RocksTable(copy, read_only=True)) as table:
             table.verify(b"", 1 << 40)
+
+
+def past_a_large_start(data: Path) -> None:
+    as_if_large(data)
+    copies.STEP_BYTES, scrubber.RECHECKED_STEPS = 1, 2
+
+
+@pytest.mark.parametrize("borrower", ["replica", "backup"])
+@trial
+async def test_a_lender_hears_where_its_copy_failed_and_sets_its_own_disk_aside(rig, client, borrower):
+    await start_settled(rig, client, *ALL, prepare=(prepare := partial(past_a_large_start, rig.data)))
+    saved, leader = await save_deep_row(client), await leader_of(client)
+    behind, lender = leader % 5 + 1, (leader + 1) % 5 + 1
+    saved |= await stop_and_outrun(rig, client, behind)
+    rot(rig.folders[lender - 1])
+    (rig.data / "only").write_text(str(lender))
+    if borrower == "replica":
+        rig.start(behind, prepare=prepare)
+    else:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(volume, "VERIFIED_AT_OPEN", 1), patch.setattr(copies, "STEP_BYTES", 1)
+            assert (await command("backup", rig.data / "backup", *rig.options)).exit_code == 1
+    await until(client, lambda _: any(rig.folders[lender - 1].glob("set-aside-*/reason.txt")))
+    (rig.data / "only").unlink()
+    assert await read(client, saved) == saved
+
+
+def test_a_scrub_of_a_copy_reads_the_filters_that_a_scrub_in_place_has_passed(tmp_path):
+    random, (folder, *_) = Random(0), format_ledger(tmp_path / "data")
+    with closing(volume.Volume(folder)) as opened:
+        for first in range(1, 25):
+            opened.table.write({bytes([first]) + random.randbytes(15): b"" for _ in range(3000)})
+            opened.table._db.compact_range(bytes([first]), bytes([first + 1]))
+        for file in sorted(opened.table.folder.glob("*.sst")):
+            opened.begin_scrub(in_place=True), opened.scrub(400 * 3000 * 23)
+            flip(file, place := file.stat().st_size - 4000)
+            with pytest.raises(DiskUnusable):
+                opened.begin_scrub(), opened.scrub(1 << 40)
+            flip(file, place), opened.begin_scrub(), opened.scrub(1 << 40)

@@ -1,16 +1,20 @@
 """Damage under a running replica is met without anybody reading the data."""
 
 import asyncio
+import errno
 import os
 import shutil
+from contextlib import closing
 from functools import partial
 from itertools import product
 
 import pytest
 
-from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.disk import DiskUnusable, Entry
+from rbfoundry.ledger.storage.volume import Volume
 from rbfoundry.replica import scrubber
 from testbed.ledger.rig import ALL, read
+from tests.ledger.disks import filled_folder, flip
 from tests.ledger.replicas import PATIENCE, fill, leader_of, rig, start_settled, trial, until
 
 __all__ = ["rig"]
@@ -96,3 +100,32 @@ def test_damage_to_any_file_that_the_next_start_needs_is_met_too(rig, files, dam
         assert await read(client, saved) == saved
 
     trial(body)(rig)
+
+
+@pytest.mark.parametrize("place", [5, 100], ids=["its first record", "an entry"])
+async def test_all_of_a_log_that_keeps_growing_is_read_again(tmp_path, monkeypatch, place):
+    monkeypatch.setattr(scrubber, "REST_SECONDS", 0)
+    with closing(Volume(filled_folder(tmp_path))) as volume, pytest.raises(DiskUnusable, match="log-"):
+        rereading = asyncio.create_task(scrubber.reread_the_rest(volume))
+        for turn in range(30):
+            volume.log.append([Entry(volume.log.last.view, b"")])
+            (job := volume.log.begin_sync()).run(), volume.log.end_sync(job)
+            if turn == 10:
+                flip(min(volume.folder.glob("log-*")), place)
+            await asyncio.sleep(0)
+        rereading.cancel()
+        await asyncio.wait([rereading]), rereading.cancelled() or rereading.result()
+
+
+@pytest.mark.parametrize(("unreadable", "error"), [("*.sst", DiskUnusable), ("*", OSError)])
+async def test_an_unreadable_sector_is_damage_unless_all_are(tmp_path, monkeypatch, unreadable, error):
+    def add_piece(file, *rest, read=scrubber._add_piece):
+        if file.match(unreadable):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read(file, *rest)
+
+    for name in "000007.sst", "CURRENT":
+        (tmp_path / name).write_bytes(b"content")
+    monkeypatch.setattr(scrubber, "_add_piece", add_piece), monkeypatch.setattr(scrubber, "REST_SECONDS", 0)
+    with pytest.raises(error):
+        await scrubber.Scrubber().one_pass(tmp_path)

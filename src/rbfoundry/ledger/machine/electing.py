@@ -126,7 +126,7 @@ class Electing(Member):
         if granted and elect.cold and elect.round and self.status is not Status.DOUBTFUL:
             self.status = Status.DOUBTFUL
             self._reports.clear()
-        condition = self.disk.meta.blank, self.log.last, self.seating.tenant, self.seating.roster
+        condition = self.is_blank, self.log.last, self.seating.tenant, self.seating.known
         vote = Vote(self._header(), candidate.incarnation, elect.round, granted, *condition)
         self._outbox.append((candidate.sender, vote))
 
@@ -155,6 +155,7 @@ class Electing(Member):
         roster, voters = self.seating.roster, election.by_sender([self._report(self.incarnation)])
         if campaign.cold:
             voters |= campaign.votes
+            roster = seats.in_force(voters[self.index], voters.values())
             seated, roster = seats.seated(roster, voters), seats.at_cold_start(roster, voters)
             if self.view > self._register.cold_start:
                 self._register.cold_start = self.view

@@ -118,6 +118,12 @@ class Machine(Claiming, Electing, Replicating):
         if index == election.leader_of(self.view) != self.index and not self._leaderless():
             self._give_up()
 
+    def step_aside(self) -> None:
+        """The caller cannot apply its log for now. While `lag` says so, it leads until it has an heir."""
+        self.lag = max(self.lag, Lag.SOME)
+        if self.leadership is not None:
+            self.leadership.caretaker = True
+
     def propose(self, *bodies: bytes) -> int:
         """Append commands as the leader. They are saved if `commit` reaches the returned op in this view."""
         if self.leadership is None or not all(bodies):
@@ -193,10 +199,10 @@ class Machine(Claiming, Electing, Replicating):
         if self.status is Status.CATCHING_UP and self._target is not None and synced >= self._target:
             if self.disk.meta.blank:
                 self.disk.save(replace(self.disk.meta, blank=False))
-            self.status = Status.RECOVERED
+            self.status, self.is_old = Status.RECOVERED, False
             self._following.acknowledged = -1
         if self.leadership is not None:
-            known = self.commit, self.basis, self.disk.meta.history.runs
+            known = self.commit, self.basis, self.disk.meta.history.runs, self.seating.roster
             self._outbox.extend(self.leadership.appends(self._header(), *known))
         elif self._following.beat and synced > self._following.acknowledged:
             self._acknowledge(self._following.beat)

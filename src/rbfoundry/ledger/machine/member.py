@@ -71,6 +71,8 @@ class Member:
         """That of the caller's state. States with one basis agree at every op."""
         self.lag = Lag.LITTLE
         """The caller keeps this up to date, also while there is no leader."""
+        self.is_old = False
+        """The caller knows that the disk lacks entries which it once held. That ends when it recovers."""
         self.seating = Seating(index, disk, book)
         self.disputed_by: list[int] = []
         """The replicas whose disks keep this one from winning a first start, until an operator decides."""
@@ -109,6 +111,11 @@ class Member:
     @property
     def view(self) -> int:
         return self.disk.meta.view
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether it counts as a lost disk. Its log still counts for what it holds."""
+        return self.disk.meta.blank or self.is_old
 
     @property
     def held(self) -> int:
@@ -191,9 +198,9 @@ class Member:
         return Header(self.index, self.incarnation, self.disk.meta.identity, self.view, self.status, *known)
 
     def _report(self, to_incarnation: int) -> Report:
-        blank, leaderless, fit = self.disk.meta.blank, self._leaderless(), self.lag is Lag.LITTLE
+        blank, leaderless, fit = self.is_blank, self._leaderless(), self.lag is Lag.LITTLE
         known = self._answered_by(), self.basis, self.disk.meta.history
-        seat = self.seating.tenant, self.seating.roster
+        seat = self.seating.tenant, self.seating.known
         condition, saved = (self.log.last, blank, leaderless, fit), (self._tips.own, self.commit)
         return Report(self._header(), to_incarnation, *condition, *known, *seat, *saved, self._pace.is_slow)
 

@@ -58,6 +58,8 @@ class Replicating(Member):
         following.beat = max(following.beat, append.beat)
         lender = leader.sender if append.lender is None else append.lender
         if self.diverged:
+            if append.roster is not None:
+                self.seating.hear(append.roster)
             self.snapshot_source = lender
             self._acknowledge(append.beat)
         elif (missing := following.missing_before(append, self.commit)) is not None:

@@ -17,8 +17,8 @@ from rbfoundry.system.durable import write_file
 AHEAD_BYTES = 2 << 20
 """Of the log. That covers the commands which are on their way when the disk fills, unless they are large."""
 _KEEP_SIZE = 1
-_fallocate = ctypes.CDLL(None).fallocate64
-_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
+_fallocate = ctypes.CDLL(None).fallocate
+_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long
 
 
 def is_full(error: OSError) -> bool:

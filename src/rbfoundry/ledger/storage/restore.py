@@ -7,13 +7,13 @@ one can ever be mistaken for one of its own.
 import contextlib
 import os
 import shutil
-import sys
 from pathlib import Path
 
 from rbfoundry.core.errors import InputError
+from rbfoundry.ledger import copies
 from rbfoundry.ledger.application import Application
 from rbfoundry.ledger.disk import DiskUnusable, Entry
-from rbfoundry.ledger.state import Outcome, State
+from rbfoundry.ledger.state import Outcome, State, applied_position
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.volume import Volume
@@ -28,7 +28,7 @@ def verify(folder: Path, last_entry: bytes | None = None, application: Applicati
     Returns the last op before that. Raises DiskUnusable, also if `application` rejects that entry.
     """
     with contextlib.closing(Volume(folder)) as volume:
-        last = volume.log.last
+        last, applied = volume.log.last, applied_position(volume.table)
         if last_entry is not None:
             volume.log.append([Entry(last.view, last_entry)])
             (job := volume.log.begin_sync()).run()
@@ -37,7 +37,8 @@ def verify(folder: Path, last_entry: bytes | None = None, application: Applicati
         if application is not None:
             _rehearse(volume, application)
     with contextlib.closing(RocksTable(volume.table.folder, read_only=True)) as table:
-        table.verify(b"", sys.maxsize)
+        for _ in copies.verification(table, applied):
+            pass
     return last.op
 
 

@@ -219,6 +219,14 @@ class SegmentLog:
             raise DiskUnusable(f"entry {first + len(entries)} in {segment.path.name} fails its checksum")
         return entries
 
+    def reread(self, first: int, last: int, max_bytes: int) -> int:
+        """Test what `read` gives and its file's first record, on the disk itself. Returns the last op."""
+        segment = self._holding(first)
+        os.posix_fadvise(segment.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+        if os.pread(segment.descriptor, _HEADER_BYTES, 0) != _record(segment.base, b""):
+            raise DiskUnusable(f"the first record of {segment.path.name} fails its checksum")
+        return first + len(self.read(first, last, max_bytes)) - 1
+
     def append(self, entries: Sequence[Entry]) -> None:
         """The entry that opens a view begins no new file, for which a full disk has no room."""
         is_long = bool(self._segments) and self._segments[-1].ends[-1] >= SEGMENT_BYTES

@@ -11,10 +11,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rbfoundry.ledger.application import FORMAT_VERSION
+from rbfoundry.ledger.copies import require_at
 from rbfoundry.ledger.disk import START, DiskUnusable, Meta, Position
 from rbfoundry.ledger.state import applied_position, basis, is_of_earlier_format, note_upgrade
 from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.ledger.storage import full
+from rbfoundry.ledger.storage.milestone import Milestone
 from rbfoundry.ledger.storage.segments import SegmentLog
 from rbfoundry.ledger.storage.table import RocksTable
 from rbfoundry.ledger.storage.watermark import Watermark
@@ -30,8 +32,8 @@ COPY_BYTES = 2 << 20
 MIN_LOG_BYTES = 16 << 20
 MAX_LOG_BYTES = 1 << 30
 MAX_PINNED_LOG_BYTES = 4 << 30
-_SCRUBBED_COPY, CONVERTED_COPY = "lent-to-scrub", "lent-to-convert"
-_COPIES = rf"(lent-[0-9a-f]{{16}}|{_SCRUBBED_COPY}|{CONVERTED_COPY})(\.tmp)?"
+_SCRUBBED_COPY, RECHECKED_COPY, CONVERSION = "lent-to-scrub", "lent-to-recheck", "lent-to-convert"
+_COPIES = rf"(lent-[0-9a-f]{{16}}|{_SCRUBBED_COPY}|{RECHECKED_COPY}|{CONVERSION})(\.tmp)?"
 """RocksDB builds a copy under the longer name."""
 
 
@@ -42,6 +44,9 @@ class Volume:
         self.incoming = folder / "incoming"
         """Where a snapshot's files are gathered. It outlasts a restart, and is no part of the disk's data."""
         self._label = layout.Label()
+        self._milestone: Milestone | None = None
+        self.is_old = False
+        """Its log ends before its milestone, and no replica has been current on it since it was opened."""
         with contextlib.ExitStack() as undo:
             try:
                 self._open(undo)
@@ -75,12 +80,13 @@ class Volume:
         if self.settled and self.log.last < (self._watermark.position or START):
             self._relabel(label := replace(label, home=layout.NOWHERE))
         self.copied = label.home == layout.NOWHERE
-        self.log.before_cut = self._watermark.note
+        self.log.before_cut = self._note_reached
         self.note_synced()
         if label.format != FORMAT_VERSION:  # From now on an earlier release refuses the folder.
             note_upgrade(self.table, label.format)
             self.table.flush(wait=True)
-            layout.write_floor(folder, self.floor)
+            if floor is None:  # A new file would make the folder look like a copy.
+                layout.write_floor(folder, 0)
             self._relabel(replace(label, format=FORMAT_VERSION))
         elif not applied.op and not basis(self.table) and self._began_in_earlier_format():
             # An upgrade flushes a basis. Applying that log again could give another state than it gave then.
@@ -135,11 +141,20 @@ class Volume:
             self._watermark.accept_log()
             home, seal = layout.fingerprint(self.folder), layout.read_seal(self.folder)
             self._relabel(replace(self._label, home=home, seal=seal))
-        self.copied = False
+        self.copied = self.is_old = False
 
     def note_synced(self) -> None:
         """Call it before acknowledging, so that a copy which lacks an acknowledged entry is known for one."""
-        self._watermark.note(self.log.synced_position)
+        self._note_reached(self.log.synced_position)
+
+    def compare_with(self, milestone: Milestone) -> None:
+        """Call it before any write. The milestone follows the log, except while that is old."""
+        self._milestone, self.is_old = milestone, self.log.last < milestone.position
+
+    def _note_reached(self, position: Position) -> None:
+        self._watermark.note(position)
+        if self._milestone is not None and not self.is_old:
+            self._milestone.note(position)
 
     def note_commit(self, commit: int) -> None:
         """Record how long the log must be, so that a damaged one is not taken for one that a crash cut short.
@@ -185,14 +200,20 @@ class Volume:
         """Open a copy of the table as a restart or a borrower would, and let `scrub` read that.
 
         A scrub `in_place` is second best. The open table never reads its manifest again, and its cache hides
-        blocks that have rotted since. A scrub that is under way goes on from where it was.
+        blocks that have rotted since. Nor does it read filters, so a scrub of a copy goes on only from where
+        that of another copy was.
         """
+        if self._scrub_from is None or (self._scrubbed_copy is None and not in_place):
+            self._scrub_from = b""
         self._drop_scrubbed_copy()
-        self._scrub_from = self._scrub_from or b""
         if not in_place:
             self.table.copy_to(folder := self.folder / _SCRUBBED_COPY)
             self._scrubbed_copy = RocksTable(folder, read_only=True)
             require_at(self._scrubbed_copy, applied_position(self.table))
+
+    @property
+    def is_scrubbing(self) -> bool:
+        return self._scrub_from is not None
 
     def scrub(self, size: int = SCRUB_BYTES) -> bool:
         """Verify a little more of the table. Returns whether any is left."""
@@ -200,7 +221,7 @@ class Volume:
             self._scrub_from = (self._scrubbed_copy or self.table).verify(self._scrub_from, size)
             if self._scrub_from is None:
                 self._drop_scrubbed_copy()
-        return self._scrub_from is not None
+        return self.is_scrubbing
 
     def _vacate_next_state(self) -> Path:
         state = layout.state_folder(self.folder, replace(self._label, state=self._label.state + 1))
@@ -217,7 +238,7 @@ class Volume:
         try:
             sync_path(table.folder)
             applied = applied_position(table)
-            self._watermark.note(min(applied, self.log.synced_position))
+            self._note_reached(min(applied, self.log.synced_position))
             self._relabel(replace(self._label, state=self._label.state + 1))
         except BaseException:
             table.close()
@@ -239,7 +260,7 @@ class Volume:
 
         The folder opens after any step, as it was or as that of a replica which has missed everything.
         """
-        self._watermark.note(START)
+        self._note_reached(START)
         os.pwrite(self._floor_file, layout.floor_record(0), 0)
         os.fsync(self._floor_file)
         self._vacate_next_state().mkdir()
@@ -265,9 +286,3 @@ class Volume:
     def _relabel(self, label: layout.Label) -> None:
         layout.write_label(self.folder, label)
         self._label = label
-
-
-def require_at(copy: RocksTable, position: Position) -> None:
-    """RocksDB takes some damage to a manifest for a torn write, and opens at an earlier state."""
-    if (found := applied_position(copy)) != position:
-        raise DiskUnusable(f"its state is damaged: a copy at entry {position.op} opens at entry {found.op}")
