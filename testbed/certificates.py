@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rbfoundry.controller.bundle import Bundle, OriginPlan, Proof
 from rbfoundry.controller.certificates.certificate import (
     DEFAULT_SHARE,
+    GENERATION,
     GROUP_ID_BYTES,
     Certificate,
     Chain,
@@ -94,6 +95,7 @@ class Operator:
             "faults": tuple(faults),
             "bundle": bundle and bundle.digest,
             "share": self._share,
+            "generation": GENERATION,
             "closed_before": 0 if not last else last.number if close else last.closed_before,
         }
         certificate = Certificate(**usual | fields).signed(self.key)

@@ -19,7 +19,7 @@ from rbfoundry.controller.certificates.addresses import split_address
 from rbfoundry.controller.certificates.changes import check_pair
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.effects import Surroundings
-from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.group import NEEDS_ARCHIVE, Group, Keys
 from rbfoundry.controller.links import Links
 from rbfoundry.controller.node.messages import Verdict
 from rbfoundry.controller.sending import Broadcast, Sending, verdicts_in
@@ -80,6 +80,11 @@ class Driver:
     ) -> None:
         self._entry = group.entry_of(keys, or_former=Path(folder, DATABASE).exists())
         self.check_bundle(bundle, group)
+        if not (group.certificate.generation or Path(folder, DATABASE).exists()):
+            raise InputError(
+                f"epoch {group.epoch} of group {group.name} {NEEDS_ARCHIVE}. If the group never ran, make "
+                "the archive with --empty"
+            )
         self.folder, self.alarms_raised = Path(folder).absolute(), 0
         self.on_verdict: Callable[[Verdict], None] | None = None  # on each of this member's broadcasts
         self.required_position: int | None = None  # the start is refused unless a reader can go on from it

@@ -225,15 +225,15 @@ class Links(Owner):
             channel.close()
         return is_member and not channel.closed.is_set()
 
-    def report(self) -> Report:
+    def report(self, after: int = 0) -> Report:
         dialled = ((key, channel) for key, channel in self.channels.items() if channel.was_dialled)
         relayed = (channel.peer for key, channel in dialled if self.router.routes.get(key))
         health, drained = self._machine.health(), self._machine.drained
-        return report_of(health, self.addresses.epoch, relayed, drained, self._started_epoch)
+        return report_of(health, self.addresses.epoch, relayed, drained, self._started_epoch, after)
 
     def on_open(self, channel: Channel) -> None:
         if channel.peer == MONITOR:
-            return self._queries.answer(channel, self.report())
+            return self._queries.answer(channel, self.report(channel.peer_certificate))
         key, transport = channel.peer_key, channel.transport
         if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()

@@ -17,11 +17,11 @@ from rbfoundry.controller.events import Health
 
 MONITOR = "(monitor)"
 MAX_REPORT_BYTES = 32 << 10
+MOST_SIGNATURES = 64
 
 _RATE, _BURST = 20, 40  # queries a second, and at once. One takes about half a millisecond.
 _KNOWN_HOSTS = 16
 _MOST_WARNINGS, _LONGEST_WARNING = 16, 200
-_MOST_SIGNATURES = 64
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -35,7 +35,7 @@ class Report(msgspec.Struct, frozen=True):
         msgspec.Meta(max_length=_MOST_WARNINGS),
     ]
     relayed: list[str] = []  # the members that it has dialled through others
-    drained: Annotated[list[Drained], msgspec.Meta(max_length=_MOST_SIGNATURES)] = []  # the latest
+    drained: Annotated[list[Drained], msgspec.Meta(max_length=MOST_SIGNATURES)] = []
     started_epoch: int = 0  # of the files at its start, whose options it has. Release 0.8.0 does not say
 
 
@@ -45,11 +45,17 @@ def report_of(
     relayed: Iterable[str] = (),
     drained: Iterable[Drained] = (),
     started_epoch: int = 0,
+    after: int = 0,
 ) -> Report:
-    """A warning that names many members is cut short, since a monitor refuses a long one."""
+    """A warning that names many members is cut short, since a monitor refuses a long one.
+
+    It has the latest signatures, or if not all those for epochs past `after` fit, the first of those.
+    """
     warnings = [shorten(text, _LONGEST_WARNING) for text in health.warnings[:_MOST_WARNINGS]]
-    latest = sorted(drained, key=lambda one: one.number)[-_MOST_SIGNATURES:]
-    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed), latest, started_epoch)
+    drained = sorted(drained, key=lambda one: one.number)
+    later = [one for one in drained if one.number > after]
+    page = later[:MOST_SIGNATURES] if later[MOST_SIGNATURES:] else drained[-MOST_SIGNATURES:]
+    return Report(health.epoch, files_epoch, health.members, warnings, sorted(relayed), page, started_epoch)
 
 
 class Queries:

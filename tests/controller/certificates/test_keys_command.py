@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import load_bundle, save_bundle
+from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.certificates.files import pretty
 from rbfoundry.controller.certificates.signing_keys import signing_key
 from rbfoundry.controller.group import Group, Keys
 from rbfoundry.core.errors import InputError
@@ -147,7 +149,7 @@ def test_prefixes_and_the_share_are_taken_over_and_force_is_not():
 
 def test_one_number_is_signed_once_even_if_the_operator_discards_it():
     first = provision("--prefix", "a=ALARM").certificate
-    follow("two", "one", "--remove", "c", "e=h:1", "--prefix", "a=", "--fault", "crash:1")
+    follow("two", "one", "--remove", "c", "e=h:1", "--prefix", "a=")
     mistake = group_in("two").certificate
     shutil.rmtree("two")
     assert "signed already" in follow("two", "one", "b=h:2", code=2)
@@ -262,3 +264,16 @@ def test_no_epoch_follows_one_that_was_discarded():
     for discarded in "two", "three":
         assert "follows epoch 4" in follow("next", discarded, "a=h:1", code=2)
     follow("next", "instead")
+
+
+@pytest.mark.parametrize("first", [["--new-key", "c"], ["--gone", "c", "e=h:1"]])
+def test_a_second_key_is_not_replaced_before_the_first_replacement_has_closed(first):
+    provision()
+    follow("two", "one", *first)
+    assert "too many keys" in follow("three", "two", "--new-key", "d", code=2)
+    two = group_in("two")
+    keys = [Keys.load(Path(f"two/{name}.keys")) for name in two.names]
+    Path("closed.json").write_bytes(
+        pretty(two.with_drained(Drained.of(own, two.certificate) for own in keys))
+    )
+    follow("three", "two", "--new-key", "d", "--closing", "closed.json")

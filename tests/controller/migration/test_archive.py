@@ -19,6 +19,7 @@ from tests.controller.migration.upgraded import (
     ARCHIVE,
     Upgraded,
     broadcasts,
+    convert_as_0_10_0_did,
     files_in,
     logged,
     recorded,
@@ -68,6 +69,7 @@ async def test_a_member_that_is_level_and_is_given_the_file_misses_nothing():
 
 async def test_a_member_that_lags_reports_missed_once_and_warns_until_it_has_the_file():
     group = Upgraded("0.7.0", "uneven")
+    await convert_as_0_10_0_did(group.node("c"))
     for _ in range(2):
         async with group.node("c") as node:
             (missed,) = await added(node, "c", "uneven")
@@ -183,7 +185,7 @@ async def test_taking_that_is_cut_short_goes_on_at_the_next_start(monkeypatch):
 
 async def test_making_refuses_what_is_no_stopped_earlier_folder_of_that_member():
     group = Upgraded("0.7.0", "level")
-    async with group.node("a"):
+    async with group.node("a", archive=ARCHIVE):
         pass
     group.group = group.before
     shutil.rmtree("level/b")

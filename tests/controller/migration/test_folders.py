@@ -16,6 +16,7 @@ from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.storage.disk import DATABASE
 from rbfoundry.controller.streams.health import Wait
 from rbfoundry.controller.upgrade.archive_file import ArchiveFile
+from rbfoundry.controller.upgrade.collecting import make_archive
 from rbfoundry.controller.upgrade.contents import read_contents
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.history import TAG_BYTES, broadcast_of
@@ -25,6 +26,7 @@ from testbed.record_controllers import RELEASES
 from testbed.record_migration import described
 from tests.controller.migration.upgraded import (
     ARCHIVE,
+    Recorded,
     Upgraded,
     alone,
     broadcasts,
@@ -148,10 +150,11 @@ async def test_the_group_goes_on_and_its_new_versions_are_higher(release, stage)
 
 
 async def test_named_readers_keep_their_places():
-    group = Upgraded("0.7.0", "level")
+    group = Recorded("0.7.0")
     unpack("0.7.0-named")
+    group.sign(archive=make_archive(ARCHIVE, group.group, {"a": Path("named")}).digest)
     following = json.loads(Path("readers.json").read_text())
-    async with group.node("a", "named") as node:
+    async with group.node("a", "named", archive=ARCHIVE) as node:
         assert {name: (await anext(node.deliveries(reader=name))).id for name in following} == following
     assert len(set(following.values())) == 2
 

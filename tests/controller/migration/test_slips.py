@@ -19,6 +19,7 @@ from tests.controller.migration.upgraded import (
     Upgraded,
     assert_refused,
     broadcasts,
+    convert_as_0_10_0_did,
     logged,
     recorded,
     unpack,
@@ -133,6 +134,7 @@ async def test_a_member_that_was_down_may_have_what_all_others_have_pruned():
 
 async def test_a_folder_that_was_converted_without_the_file_says_that_it_has_more():
     group = Upgraded("0.7.0", "level")
+    await convert_as_0_10_0_did(group.node("a", "uneven/a"))
     for file, warning in (None, LACKS_ARCHIVE), (ARCHIVE, HAS_SURPLUS), (None, HAS_SURPLUS):
         async with group.node("a", "uneven/a", archive=file) as node:
             assert warning in node.health().warnings
@@ -147,7 +149,6 @@ async def test_a_folder_with_unconfirmed_broadcasts_asks_for_the_file_before_a_s
     await assert_refused(group.node("b"), "start it with the group's archive")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without the file it cannot compare")
 async def test_a_folder_that_has_more_than_the_archive_is_not_converted_without_the_file():
     await assert_refused(Upgraded("0.7.0", "level").node("a", "uneven/a"), "archive")
 
@@ -273,16 +274,22 @@ def test_a_removed_member_that_was_still_handing_over_brings_its_own_broadcasts(
         assert b"unconfirmed" in {each.payload for each in ArchiveFile(ARCHIVE)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive cannot show a wholly pruned lane")
-async def test_a_member_that_is_level_in_every_archived_lane_reports_the_lane_that_it_lacks():
+@pytest.mark.parametrize("file", [ARCHIVE, None])
+async def test_a_member_that_is_level_in_every_archived_lane_reports_the_lane_that_it_lacks(file):
     group = group_with(a="- b1", b="- b1", c="- b1", d="b1")
     group.sign(archive=group.make(ARCHIVE, "abcd").digest)
-    assert "?" in await log_after_start(group, "d")
+    assert await log_after_start(group, "a", file) == "? b1"
+    if not file:
+        await assert_refused(group.node("d"), "archive")
+    assert await log_after_start(group, "d") == "b1 ?"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only an old folder asks for the upgrade"
-)
+async def test_the_oldest_member_does_not_pass_for_level_beside_younger_ones_that_have_pruned():
+    group = group_with(a="- b1", b="- b1", c="- b1", d="- - - b1")
+    group.sign(archive=group.make(ARCHIVE, "abcd").digest)
+    assert await log_after_start(group, "d") == "? b1 ?"
+
+
 async def test_a_group_file_of_0_7_0_does_not_run_on_an_empty_folder():
     group = Recorded("0.7.0")
     group.keys = {"a": Keys.load(Path("now/a.keys"))}

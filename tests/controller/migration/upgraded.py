@@ -8,6 +8,7 @@ import socket
 import weakref
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -139,6 +140,13 @@ async def assert_refused(node, refusal):
     with pytest.raises(InputError, match=refusal):
         await node.__aenter__()
     assert files_in(node.folder) == before
+
+
+async def convert_as_0_10_0_did(node):
+    """That release converted any folder without the archive's file."""
+    with patch("rbfoundry.controller.upgrade.migration._check_without_file"):
+        async with node:
+            pass
 
 
 def alone(folder, name, operator=None, group="group", **options):

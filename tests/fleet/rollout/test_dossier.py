@@ -186,4 +186,5 @@ def test_a_dossier_that_an_assessor_has_kept_is_still_checked(desk, monkeypatch)
     said = check(desk, key=(key := str(kept / "0.6.0.pub")), code=20)
     assert said.count("its live run is from release 0.6.0 or earlier") == 2
     monkeypatch.setattr("rbfoundry.api.LiveRun.is_outdated", False)  # It has no other gap.
-    assert "2 of 2 groups" in check(desk, "--prove", key=key)
+    said = check(desk, "--prove", key=key, code=20)
+    assert "2 of 2 groups, but the page is in doubt" in said and "Check it with release 0.6.0" in said

@@ -51,27 +51,28 @@ def test_an_edited_log_is_a_gap_though_it_has_lost_every_signature(desk, goes_on
     assert "run 1 of the log has lost its signature" in write(desk, code=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no certificate names the head of the log")
 def test_a_log_that_the_keys_holder_has_rewritten_is_a_gap(desk):
     desk.roll("--note", "order 2")
     entry = replace(read_log(Path("out"))[1], note="order 3")
     Path("out/applied.log/000001.json").unlink()
     with logged(Path("out"), entry, signing_key(Path("out/foundry.key"))):
         pass
-    write(desk, code=20)
+    assert "the log has been rewritten since its epoch 1" in write(desk, code=20)
+    check(desk, code=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release cannot render another's page")
-def test_a_page_that_its_signer_made_differ_from_its_facts_is_refused_by_a_later_release(desk):
+def test_a_page_that_its_signer_made_differ_from_its_facts_passes_with_no_release(desk):
     desk.roll()
     write(desk)
+    later = patch("rbfoundry.fleet.dossier.page.version", return_value="99")
+    with later:
+        assert check(desk, "--json")["page_compared"]
     key, file = signing_key(Path("out/foundry.key")), Path("dossier.html")
     page = unsealed(file.read_bytes(), public_key(key))
     file.write_bytes(sealed(page.replace(b"</h1>", b" for another fleet</h1>", 1), key))
-    if "does not show what its facts say" not in check(desk, code=10):
-        pytest.fail("the page was refused for another reason")
-    with patch("rbfoundry.fleet.dossier.page.version", return_value="99"):
-        check(desk, code=10)
+    assert "does not show what its facts say" in check(desk, code=10)
+    with later:
+        assert "Do not rely on the page" in check(desk, code=20)
 
 
 def test_a_log_of_0_6_0_needs_no_signatures(desk, monkeypatch):

@@ -4,11 +4,13 @@ import asyncio
 import socket
 import time
 from contextlib import asynccontextmanager
+from itertools import pairwise
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.channel import Channel, Owner
 from rbfoundry.controller.events import Replayed
 from rbfoundry.controller.group import Group, Keys
@@ -195,3 +197,23 @@ async def test_a_controllers_text_stays_text_on_the_page():
         page = as_page(FleetStatus(0, False, 1, 1, [await status_of(operator.group)]))
         assert "&lt;script&gt;" in page
         assert "<script" not in page
+
+
+@pytest.mark.parametrize("sizes", [(17, 16, 16, 16, 16, 16), (22, 21, 20, 19, 18, 17, 16)])
+async def test_a_survey_proves_the_last_closing_long_after_a_removal(tmp_path, sizes):
+    rig, names, signatures = Monitored(tmp_path, "eager", "a", "crash:0"), "abcdefghijklmnopqrstuv", []
+    rig.operator, rig.fault = Operator(), "crash:1"
+    for before, size in pairwise((0, *sizes)):
+        rig.new_epoch("eager", names[:size])
+        signatures += (
+            Drained.of(rig.operator.keys(name), rig.operator.chain.latest) for name in names[:before]
+        )
+    await rig.start("a", read=False)
+    try:
+        rig.nodes["a"].machine.changing.signed = {(one.key, one.number): one for one in signatures}
+        for name in names[1 : sizes[0]]:
+            rig.sockets[name].close()
+        [survey] = await asyncio.to_thread(survey_all, [rig.operator.group], KEY, PATIENCE_SECONDS)
+    finally:
+        await rig.__aexit__()
+    assert rig.operator.group.with_drained(survey.drained).closed_before == len(sizes)

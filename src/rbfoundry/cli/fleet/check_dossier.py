@@ -39,7 +39,7 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
 
     It checks the signatures, and that each group's requirements, certificate, bundle and evidence agree.
     Exits with 10 if the dossier was changed, is signed with another key or has a protocol that fails, and
-    with 20 if the evidence for a group has a gap.
+    with 20 if the evidence for a group has a gap, or another release wrote a page that cannot be confirmed.
     """
     trusted, findings = read_public_key(key_file), list[Finding]()
     provers = Provers(cache(partial(prove_text, seconds=seconds)), partial(prove_plans, seconds=seconds))
@@ -49,7 +49,7 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
             for found in examine(dossier, trusted):
                 findings.append(found)
                 show(f"checking group {len(findings):,} of {len(dossier.entries):,}")
-            is_compared = compare_page(data, dossier, findings, trusted)
+            unlike = compare_page(data, dossier, findings, trusted)
             for number, found in enumerate(findings if prove else (), 1):
                 show(f"proving group {number:,} of {len(findings):,}")
                 _prove(found, provers)
@@ -62,13 +62,14 @@ def command(file: Path, key_file: Path, prove: bool, seconds: float, as_json: bo
         if prove
         else "The proofs were taken on the signer's word. Add --prove to run them again.",
     ]
-    if not is_compared:
+    if unlike:
         lines.append(
-            f"Only its facts were checked. Release {dossier.release[:20]} wrote it, so this one cannot "
-            "compare them with the page that a browser shows."
+            "Do not rely on the page that a browser shows. It is not what this release makes of its facts, "
+            f"in the parts {', '.join(unlike)}. Check it with release {dossier.release[:20]}, which it names "
+            "as its writer, or ask for a new dossier."
         )
     fields = {"key": trusted.hex(), "by": dossier.by, "inventory_sha256": dossier.inventory_sha256}
-    conclude(findings, lines, fields | {"proved": prove, "page_compared": is_compared}, as_json)
+    conclude(findings, lines, fields | {"proved": prove, "page_compared": not unlike}, as_json, bool(unlike))
 
 
 def _prove(found: Finding, provers: Provers) -> None:

@@ -75,9 +75,15 @@ def command(
     conclude(findings, lines, {"dossier": str(out), "key": signer.public}, as_json)
 
 
-def conclude(findings: list[Finding], lines: list[str], fields: dict[str, object], as_json: bool) -> NoReturn:
+def conclude(
+    findings: list[Finding],
+    lines: list[str],
+    fields: dict[str, object],
+    as_json: bool,
+    doubts_page: bool = False,
+) -> NoReturn:
     gaps = [f"{one.entry.group.name}: {'; '.join(one.gaps)}" for one in findings if one.gaps]
-    outcome = "incomplete" if gaps else "complete"
+    outcome = "incomplete" if gaps or doubts_page else "complete"
     if as_json:
         groups = [
             {"name": one.entry.group.name, "epoch": one.roster and one.roster.epoch, "gaps": one.gaps}
@@ -86,10 +92,11 @@ def conclude(findings: list[Finding], lines: list[str], fields: dict[str, object
         print_json({"outcome": outcome, **fields, "groups": groups})
     else:
         share = f"{len(findings) - len(gaps):,} of {counted(len(findings), 'group')}"
-        click.secho(f"{outcome.upper()}: the evidence is whole for {share}.", bold=True)
+        but = ", but the page is in doubt" * doubts_page
+        click.secho(f"{outcome.upper()}: the evidence is whole for {share}{but}.", bold=True)
         click.echo("\n".join(map(printable, lines)))
         rollouts.print_some(gaps)
-    sys.exit(rollouts.INCOMPLETE if gaps else 0)
+    sys.exit(rollouts.INCOMPLETE if gaps or doubts_page else 0)
 
 
 def _request(client: Client, request_id: str) -> api.Request | None:

@@ -84,7 +84,8 @@ class Certificate(
     share: int  # in bytes; the first certificate fixes it
     closed_before: int = 0  # only releases 0.6.0 and 0.7.0 wrote and obeyed it
     monitor: bytes | None = None  # the public key that may ask the members for their health
-    follows: tuple[str, ...] = ()  # the key sets of the group of release 0.5.0 or earlier that this continues
+    # What it continues: the key sets of a group of release 0.5.0 or earlier, or a run in a rollout's log.
+    follows: tuple[str, ...] = ()
     gone: tuple[bytes, ...] = ()  # keys of earlier rosters that members ignore from now on
     force: bool = False  # closes every earlier epoch, whether or not its members have drained it
     archive: bytes | None = None  # the digest of the history that an earlier release left

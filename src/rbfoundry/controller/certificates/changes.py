@@ -2,6 +2,8 @@
 
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from rbfoundry.controller.certificates.certificate import Certificate, Chain
 from rbfoundry.core.adversary import Adversary
 from rbfoundry.core.errors import InputError
@@ -99,6 +101,26 @@ def check_change(before: Certificate, after: Certificate) -> None:
         f"{who} would leave at once, and could take a confirmed broadcast with them. {advice}. "
         "If they are all lost for good, accept that with --gone and --close"
     )
+
+
+def check_changes_since(earlier: Certificate, chain: Chain) -> None:
+    """Controllers may take all the later certificates at once, and so lose all their gone keys at once."""
+    gone = tuple(key for key in earlier.keys if key in chain.gone())
+    check_change(earlier, replace(chain.latest, gone=gone))
+
+
+def check_open_epochs(before: Chain, closed: int, chain: Chain) -> None:
+    """For an operator who cannot ask the members, and whose files show `closed` as the first open epoch.
+
+    To write off a key that has left already is its word that the closing waits for a dead member.
+    """
+    last, new = before.latest, chain.latest
+    if new.force or set(last.keys) <= set(new.keys):
+        return
+    written_off = {before.name_of(key) for key in new.gone if key not in last.index}
+    if written_off <= {None, *new.names}:
+        for earlier in before.after(closed - 1)[:-1]:
+            check_changes_since(earlier, chain)
 
 
 def exposure(before: Chain, closed: int, chain: Chain) -> str:

@@ -56,17 +56,17 @@ class Record:
         return chain.extended(self.chain_of(chain.latest) or ())
 
     @contextmanager
-    def adding(self, chain: Chain) -> Iterator[None]:
+    def adding(self, chain: Chain, *, replaces: bool = False) -> Iterator[None]:
         """Write the chain's files inside this. It is recorded only if that succeeds.
 
-        Raises `AlreadySigned` first if it contradicts the record.
+        Raises `AlreadySigned` first if it contradicts the record, unless it `replaces` that.
         """
         with ExitStack() as lock:
             with self._writing():
                 make_folder(self.folder)
                 lock.enter_context(locked(self.folder))
                 signed = self.chain_of(chain.latest)
-            is_news = signed is None or _check_extends(chain, signed)
+            is_news = replaces or signed is None or _check_extends(chain, signed)
             yield
             if is_news:
                 with self._writing():

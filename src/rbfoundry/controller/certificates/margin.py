@@ -1,9 +1,12 @@
 """What a group's proof still covers. A set of members is a mask over the roster."""
 
-from rbfoundry.controller.certificates.certificate import Certificate
+from collections.abc import Container
+
+from rbfoundry.controller.certificates.certificate import Certificate, Chain
 from rbfoundry.core.adversary import Placement
 from rbfoundry.core.families import Family, cheapest, family_of, holding_all, subsets
 from rbfoundry.core.pairs import Pairs, touching
+from rbfoundry.core.protocol import mask
 
 OUTSIDE = "more members or links are down than the proof allows: members may deliver different sets"
 UNCOVERED = "part of a site or unit is down, so the proof does not cover the rest of it: "
@@ -29,6 +32,17 @@ def cover(links: set[tuple[int, int]], most: int) -> int:
 def allows_cut(placement: Placement, cut: Pairs) -> bool:
     """No message to or from a faulty member need arrive, so its links may be down too."""
     return not (cut and cut & ~placement.cut & ~touching(placement.faulty))
+
+
+def left_before_closing(chain: Chain, closed: int, running: int, down: Container[str]) -> dict[str, int]:
+    """For each member whose key is gone, the faults that are left in the open epochs which have that key."""
+    gone, left = chain.gone(running), dict[str, int]()
+    for epoch in (each for each in chain.after(closed - 1) if each.number < running):
+        if names := [member.name for member in epoch.members if member.key in gone]:
+            up = mask(at for at, name in enumerate(epoch.names) if name not in names and name not in down)
+            count = Margin(epoch).faults_left(up)
+            left |= {name: min(count, left.get(name, count)) for name in names}
+    return left
 
 
 class Margin:

@@ -22,6 +22,7 @@ def bundle_of(peer: Peer, epoch: Epoch) -> bytes:
 class Bundles:
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._given: dict[int, Bundle] = {}
         self._wanted: dict[bytes, None] = {}
         self._broken: set[tuple[int, bytes]] = set()
         self._parts: dict[tuple[Link, bytes], bytearray] = {}
@@ -29,6 +30,7 @@ class Bundles:
     def give(self, number: int, bundle: Bundle) -> None:
         """The operator's, for one certificate. It replaces none on which a quorum has agreed."""
         context, folder = self._context, self._context.folder
+        self._given = {number: bundle}
         if number >= folder.closed and (number > folder.agreed or number not in folder.bundles):
             folder.bundles[number] = bundle.digest
         if bundle.digest in folder.bundles.values() and not context.store.get(rows.BUNDLE + bundle.digest):
@@ -39,7 +41,7 @@ class Bundles:
         context, has_changed = self._context, False
         self._wanted = {}
         for epoch in context.open_epochs():
-            digest = self._choose(epoch)
+            digest = self._end_split(epoch) or self._choose(epoch)
             if digest and digest != epoch.bundle and (epoch.number, digest) not in self._broken:
                 if data := context.store.get(rows.BUNDLE + digest):
                     has_changed |= self._install(epoch, data, digest)
@@ -53,6 +55,19 @@ class Bundles:
                     self._parts[link, digest] = bytearray()
                     link.say(FetchBundle(digest, 0))
         return has_changed
+
+    def _end_split(self, epoch: Epoch) -> bytes | None:
+        """Where two quorums need not meet, each may have agreed on its own bundle.
+
+        A member changes sides once its operator gives it the one that the other side runs.
+        """
+        given = self._given.get(epoch.number)
+        if given and given.digest != epoch.bundle and epoch.has_brief_quorums and not epoch.has_liars:
+            is_run = any(peer.link and bundle_of(peer, epoch) == given.digest for peer in epoch.bits)
+            if is_run and not epoch.certificate.bundle:
+                self._context.store.put(rows.BUNDLE + given.digest, given.to_bytes())
+                return given.digest
+        return None
 
     def _choose(self, epoch: Epoch) -> bytes | None:
         folder = self._context.folder

@@ -1,5 +1,8 @@
 """Tells health what the rules know: each member's state, and for whom this one waits."""
 
+from functools import partial
+
+from rbfoundry.controller.certificates.margin import left_before_closing
 from rbfoundry.controller.streams import listing
 from rbfoundry.controller.streams.bundles import bundle_of
 from rbfoundry.controller.streams.health import Facts, Standing, Wait
@@ -30,6 +33,7 @@ def facts_of(rules: Rules, verdict: Verdict, syncing_since: float) -> Facts:
             peer.key: _standing(rules, verdict, peer, rows) for peer in now.bits if peer is not context.me
         },
         is_honest=now.is_honest,
+        left_before_closing=partial(left_before_closing, context.chain, context.folder.closed, now.number),
         origins={row: row.lane.name for row in rows},
         waits=_waits(rules),
         warnings=[

@@ -74,6 +74,7 @@ class Facts:
     own: Standing
     peers: Mapping[bytes, Standing]  # by key. One that is left out is unreachable.
     is_honest: Callable[[int], bool]  # whether the members of a mask cannot all be Byzantine
+    left_before_closing: Callable[[set[str]], Mapping[str, int]] = lambda down: {}
     origins: Mapping[Any, str] = field(default_factory=dict)  # the name whose stream each count is of
     waits: Mapping[Wait, Collection[str]] = field(default_factory=dict)
     warnings: Collection[str] = ()  # any others, which become alarms at once
@@ -126,6 +127,8 @@ class Watch:
             slow.add(facts.member)
         members |= {name: "behind" for name in slow if members.get(name) == "up"}
         faults_left, uncovered = self._margin_of(certificate, list(members.values()), standings)
+        down = {name for name, state in members.items() if state != "up"}
+        faults_left = min([faults_left, *facts.left_before_closing(down).values()])
         is_lacking = _lacks(facts.own, overdue, known)
         return Health(
             member=facts.member,

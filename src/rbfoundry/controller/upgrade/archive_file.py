@@ -42,6 +42,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     source: Source | None  # None in format 1
     is_partial: bool  # some broadcasts were gone already
     unordered: tuple[str, ...] | None = ()  # the origins whose versions did not always rise; None if unknown
+    levels: tuple[int, ...] = ()  # the tallies of the members that lack none of those that were gone
 
 
 class LeftOut(msgspec.Struct, frozen=True):
@@ -59,14 +60,18 @@ encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Entry).decode
 
 
-def hash_of(part: Header | Entry) -> bytes:
-    return sha256(encode(part)).digest()
+def hash_of(entry: Entry) -> bytes:
+    return sha256(encode(entry)).digest()
+
+
+def _bytes_of(header: Header) -> bytes:
+    """Without levels it is as in the archives of releases 0.9.0 and 0.10.0."""
+    return encode(header if header.levels else msgspec.structs.astuple(header)[:-1])
 
 
 def digest_of(header: Header, hashes: Iterable[bytes]) -> bytes:
-    digest = sha256(
-        _FIRST_LINE + hash_of(header) if header.source else _FORMAT_1 + bytes([header.is_partial])
-    )
+    start = _FIRST_LINE + sha256(_bytes_of(header)).digest()
+    digest = sha256(start if header.source else _FORMAT_1 + bytes([header.is_partial]))
     for each in hashes:
         digest.update(each)
     return digest.digest()[:-SEAL_BYTES] + header.source.seal if header.source else digest.digest()
@@ -84,7 +89,7 @@ def write_archive(path: Path, header: Header, entries: Iterable[Entry]) -> None:
         draft.touch(0o600)
         with draft.open("wb") as file:
             file.write(_FIRST_LINE)
-            write(encode(header))
+            write(_bytes_of(header))
             write(encode(digest_of(header, map(write, map(encode, entries)))))
         sync_path(draft)
         move(draft, path)

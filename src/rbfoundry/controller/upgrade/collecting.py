@@ -37,6 +37,7 @@ from rbfoundry.controller.upgrade.sealing import source_of
 from rbfoundry.core.errors import InputError
 
 _FIRST_NEW_VERSION = "x"
+_UNKNOWN = 1 << 63  # a tally above all others
 _COLUMNS = "origin, version, hash, holders, record, PRIMARY KEY (origin, version, hash)"
 
 
@@ -70,7 +71,7 @@ def make_archive(
                 witnesses.add_archive(ArchiveFile(earlier).check(named))
             for member, folder in folders.items():
                 witnesses.add_folder(member, folder)
-            header = Header(source_of(group), witnesses.is_partial, tuple(sorted(witnesses.unordered)))
+            header = witnesses.header()
             kinds = Counter(map(type, witnesses.entries()))
             write_archive(path, header, witnesses.entries())
     except (OSError, sqlite3.DatabaseError) as error:
@@ -86,13 +87,31 @@ def _entries_of(group: Group | EarlierGroup) -> dict[str, Member]:
     return {member.name: member for each in group.chain.after(closed - 1) for member in each.members}
 
 
+class _Tally(NamedTuple):
+    broadcasts: int  # that a folder has delivered or reported as missed
+    is_partial: bool  # it does not have them all
+
+
+def _levels(tallies: list[_Tally]) -> Iterator[int]:
+    """Nothing tells which broadcasts a folder has pruned, so only their number can show that one lacks any.
+
+    A folder with more than all others may just be the oldest, and still lack what they have pruned.
+    """
+    for at, own in enumerate(tallies):
+        others = tallies[:at] + tallies[at + 1 :]
+        pruned = [each.broadcasts for each in others if each.is_partial]
+        is_matched = any(each.broadcasts == own.broadcasts for each in others)
+        if not pruned or (is_matched and own.broadcasts >= max(pruned)):
+            yield own.broadcasts
+
+
 class _Witnesses:
     """Which members hold each record, as a mask over the roster and any removed members after it."""
 
     def __init__(self, table: sqlite3.Connection, group: Group | EarlierGroup, names: list[str]) -> None:
         self._table, self._group, self._entries = table, group, _entries_of(group)
         self._bits = {name: 1 << at for at, name in enumerate(dict.fromkeys(names))}
-        self.is_partial, self.unordered = False, set[str]()
+        self._tallies, self._unordered = list[_Tally](), set[str]()
         if isinstance(group, Group):
             quorums = Quorums(group.certificate)
             self._is_honest: Callable[[int], bool] = lambda members: quorums.is_honest(
@@ -122,15 +141,18 @@ class _Witnesses:
             if record.version > highest.get(lane := (record.origin, record.urgent), ""):
                 highest[lane] = record.version
             elif not self._table.execute(query, (record.origin, record.version, bit)).fetchone():
-                self.unordered.add(record.origin)
+                self._unordered.add(record.origin)
             self._add(record, bit)
 
     def add_archive(self, file: ArchiveFile) -> None:
-        self.is_partial, self.unordered = file.header.is_partial, set(file.header.unordered or ())
+        if file.header.is_partial:
+            levels = file.header.levels
+            self._tallies += [_Tally(max(levels), True)] * 2 if levels else [_Tally(_UNKNOWN, True)]
+        self._unordered = set(file.header.unordered or ())
         for entry in file.entries():
             self._add(entry, sum(self._bits.values()) * isinstance(entry, Record))
             if file.header.unordered is None:
-                self.unordered.add(entry.origin)
+                self._unordered.add(entry.origin)
 
     def add_folder(self, member: str, folder: Path) -> None:
         group, path = self._group, folder / DATABASE
@@ -147,7 +169,12 @@ class _Witnesses:
                 waiting = sorted([*contents.undelivered(), *contents.unconfirmed])
                 self._add_in_order(chain(contents.delivered(), waiting), member)
                 kept = sum(not isinstance(each.event, Missed) for each in contents.log())
-                self.is_partial |= kept < contents.last
+                self._tallies.append(_Tally(contents.tally(), kept < contents.last))
+
+    def header(self) -> Header:
+        is_partial = any(each.is_partial for each in self._tallies)
+        levels = tuple(sorted({*_levels(self._tallies)} - {_UNKNOWN})) if is_partial else ()
+        return Header(source_of(self._group), is_partial, tuple(sorted(self._unordered)), levels)
 
     def entries(self) -> Iterator[Entry]:
         """One for each version."""

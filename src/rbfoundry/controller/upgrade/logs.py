@@ -61,6 +61,11 @@ class Contents(NamedTuple):
     unconfirmed: list[Record]  # the member's own
     undelivered: Callable[[], Iterator[Record]] = lambda: iter(())  # that it holds for open epochs
 
+    def tally(self) -> int:
+        """How many broadcasts it has delivered or reported as missed, with those that it has pruned since."""
+        reports = ((event, width) for _, width, event, _ in self.log() if isinstance(event, Missed))
+        return self.last + sum(event.count - width for event, width in reports)
+
     def delivered(self) -> Iterator[Record]:
         for _, _, event, urgent in self.log():
             if not isinstance(event, Missed):

@@ -22,7 +22,7 @@ from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
 from rbfoundry.controller.upgrade.logs import Contents, Record
 from rbfoundry.controller.upgrade.sealing import check_source, sources_in
-from rbfoundry.controller.upgrade.taking import archived, committing, compare, take
+from rbfoundry.controller.upgrade.taking import archived, committing, compare, is_level, note_tally, take
 from rbfoundry.core.errors import InputError
 
 _VOUCH = (
@@ -65,6 +65,8 @@ def migrate_folder(
                         f"{folder} cannot tell these files from those of another group, and shares no "
                         f"broadcast with an archive that it was given. If they are its own, {_VOUCH}"
                     )
+                if not file:
+                    _check_without_file(contents, folder, is_source)
                 machine.close()
                 # To the rules the folder is empty. As a copy, it would wait for every member of the group.
                 disk.put(FOLDER, None)
@@ -121,6 +123,15 @@ def _check_unconfirmed(contents: Contents, folder: Path, file: ArchiveFile | Non
         )
 
 
+def _check_without_file(contents: Contents, folder: Path, is_the_archive: bool) -> None:
+    """A converted folder can add nothing to an archive, so what it alone has would be lost to the others."""
+    if any(contents.undelivered()) or (any(contents.delivered()) and not is_the_archive):
+        raise InputError(
+            f"{folder} is from rbfoundry 0.7.0 or earlier, and may have broadcasts that the archive lacks, "
+            "so it has not been changed. Start it with the group's archive, as --archive"
+        )
+
+
 def _check_log(contents: Contents, folder: Path, file: ArchiveFile) -> None:
     """Peers do not serve the old history, so the others would never get what the archive lacks."""
     delivered = compare(file, contents.delivered())
@@ -152,6 +163,7 @@ def _write_log(contents: Contents, store: Store) -> None:
     for number, width, event, _ in committing(contents.log(), store, log):
         log.add_archived(event, number, width)
     log.last = contents.last
+    note_tally(store, contents.tally())
     log.save()
     spans = {
         key: positions.add(span.before, span.last, Doubt(span.doubted), at=span.before + span.offset)
@@ -171,9 +183,12 @@ def _claim(machine: Machine, contents: Contents, digest: bytes) -> bool:
     with scratch_table("origin, version, hash, PRIMARY KEY (origin, version)") as table:
         rows = ((record.origin, record.version, hash_of(record)) for record in contents.delivered())
         table.executemany("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", rows)
-        for is_partial in False, True:
+        for is_partial, levels in (False, ()), (True, (contents.tally(),)), (True, ()):
+            header = Header(sources[0] if sources else None, is_partial, levels=levels)
             hashes = (row[0] for row in table.execute("SELECT hash FROM records ORDER BY origin, version"))
-            if digest_of(Header(sources[0] if sources else None, is_partial), hashes) == digest:
+            if digest_of(header, hashes) == digest:
+                if not is_level(machine.context.store, header):
+                    machine.log.add_missed(None, 1)
                 machine.archive.note_held(digest)
                 return table.total_changes > 0
     return False

@@ -7,12 +7,13 @@ from typing import NamedTuple, TypeVar
 
 from rbfoundry.controller.events import Delivery, Missed, Replayed
 from rbfoundry.controller.storage.store import Store
-from rbfoundry.controller.streams.reading.log import EventEntry, Log
-from rbfoundry.controller.upgrade.archive_file import ArchiveFile, Entry, LeftOut, scratch_table
+from rbfoundry.controller.streams.reading.log import EventEntry, Log, read_note, write_note
+from rbfoundry.controller.upgrade.archive_file import ArchiveFile, Entry, Header, LeftOut, scratch_table
 from rbfoundry.controller.upgrade.logs import Logged, Record
 
 _COMMIT_BYTES = 4 << 20
 _EVENT_BYTES = 256  # what an event is taken to cost besides its payload
+_TALLY = "tally before the upgrade"
 _AT = "FROM records WHERE origin = ? AND version = ?"
 
 Item = TypeVar("Item", Logged, Record)
@@ -56,6 +57,7 @@ def take(log: Log, store: Store, file: ArchiveFile) -> bool:
     A member that has the last broadcast of a lane has delivered or reported all before it. So what is older
     than all that it keeps of the lane, it has pruned, and does not get again. A member that lacks the last of
     any lane may also lack what was gone before the archive was made, even whole lanes, and reports that.
+    So does one that is not level by its tally.
     """
     header, skipped = file.header, set[str | None]()
     with scratch_table("origin, version, follows_gap, PRIMARY KEY (origin, version)") as table:
@@ -86,13 +88,23 @@ def take(log: Log, store: Store, file: ArchiveFile) -> bool:
 
         had_any = bool(pruned_below)
         behind = sorted({origin for (origin, _), is_held in has_last.items() if not is_held})
-        lost = Counter[str | None]([*behind, None] if behind and header.is_partial else [])
+        is_uneven = not is_level(store, header)
+        lost = Counter[str | None]([*behind, None] if header.is_partial and (behind or is_uneven) else [])
         left_out = Counter[str | None](entry.origin for entry in lacking() if isinstance(entry, LeftOut))
         for origin, count in (lost | left_out).items():
             log.add_missed(origin, count, is_loss=had_any or origin in left_out)
         for record in committing((entry for entry in lacking() if isinstance(entry, Record)), store, log):
             log.add_archived(record.replayed(), log.last + 1)
     return had_any
+
+
+def note_tally(store: Store, tally: int) -> None:
+    write_note(store, _TALLY, tally)
+
+
+def is_level(store: Store, header: Header) -> bool:
+    """Whether the folder had had all the broadcasts that were gone when the archive was made."""
+    return not header.is_partial or read_note(store, _TALLY, int, -1) in header.levels
 
 
 def archived(log: Log) -> Iterator[tuple[Delivery | Replayed | Missed, bool]]:

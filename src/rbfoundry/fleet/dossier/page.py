@@ -51,6 +51,7 @@ from rbfoundry.fleet.rollout.records import (
     is_logged_in,
     read_log,
     record_of,
+    rewritten_since,
 )
 from rbfoundry.fleet.rollout.trust import Provers, trust_in
 from rbfoundry.fleet.status.overview import FleetStatus
@@ -218,6 +219,7 @@ def _proved_again(
 def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
     """Reads each group's files as a controller would."""
     is_logged, edited = is_logged_in(dossier.log), edited_runs(dossier.log, {trusted})
+    is_rewritten = rewritten_since(dossier.log)
     with tempfile.TemporaryDirectory() as epoch:
         (home := Path(epoch, "controller")).mkdir()
         for entry in dossier.entries:
@@ -235,15 +237,15 @@ def examine(dossier: Dossier, trusted: bytes) -> Iterator[Finding]:
                         dict.fromkeys(_gaps_in_proofs(bundle, dossier.proofs.get(entry.proofs, ())))
                     )
                     found.gaps.extend(
-                        f"the log lacks its epoch {one.number}"
-                        for one in (roster.chain if isinstance(roster, Certified) else ())
-                        if one.foundry == trusted and not is_logged(one)
-                    )
-                    found.gaps.extend(
                         f"run {number} of the log is not as this key signed it"
                         for number in edited
                         if any(file_name(step.group) == roster.name for step in dossier.log[number].steps)
                     )
+                    for one in roster.chain if isinstance(roster, Certified) else ():
+                        if one.foundry == trusted and not is_logged(one):
+                            found.gaps.append(f"the log lacks its epoch {one.number}")
+                        elif one.foundry == trusted and is_rewritten(one):
+                            found.gaps.append(f"the log has been rewritten since its epoch {one.number}")
             except InputError as error:
                 found.gaps.append(str(error).replace(f"{home}/", ""))
             yield found
@@ -304,13 +306,15 @@ def write_page(dossier: Dossier, findings: list[Finding], key: Ed25519PrivateKey
     return sealed(_page(dossier, findings, public_key(key)), key)
 
 
-def compare_page(data: bytes, dossier: Dossier, findings: list[Finding], trusted: bytes) -> bool:
-    """Raises `Refused` unless the page shows just its facts. Only the release that wrote it can tell."""
-    if dossier.release != version("rbfoundry"):
-        return False
-    if names := differing(unsealed(data, trusted), _page(dossier, findings, trusted)):
+def compare_page(data: bytes, dossier: Dossier, findings: list[Finding], trusted: bytes) -> list[str]:
+    """The parts of the page that are not shown to agree with its facts, since another release wrote it.
+
+    Raises `Refused` if this release wrote it, and it does not show just its facts.
+    """
+    names = differing(unsealed(data, trusted), _page(dossier, findings, trusted))
+    if names and dossier.release == version("rbfoundry"):
         raise Refused(*(f'its part "{name}" does not show what its facts say' for name in names))
-    return True
+    return names
 
 
 def _faulty_in(storm: dict[str, Any], names: list[str] | None) -> str:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.certificate import Certificate
-from rbfoundry.controller.certificates.changes import UnsafeChange, check_pair
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_changes_since, check_pair
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.group import Group as Certified
@@ -34,7 +34,7 @@ from rbfoundry.fleet.rollout.present import has_retired, how_to_copy_back, requi
 from rbfoundry.fleet.rollout.records import EpochRecord, Provenance, record_of
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import EARLIER_FILES
-from rbfoundry.fleet.status.exposed import check_changes_since, may_be_away
+from rbfoundry.fleet.status.exposed import may_be_away
 
 _LIVE_RUNS = {
     "not run": "it has had no live run",

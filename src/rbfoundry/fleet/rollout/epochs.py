@@ -232,19 +232,23 @@ def continued(group: Roster, signer: Signer) -> Roster:
     return group if chain is group.chain else Group.of(chain)
 
 
+def operator_of(folder: Path, group: Roster | None, signer: Signer) -> Ed25519PrivateKey:
+    """The key that signs the next epoch. A group from another rollout brings it, as GROUP/operator.key."""
+    if not isinstance(group, Group) or group.certificate.operator.hex() == signer.public:
+        return signer.key
+    if not (other := folder / group.name / OPERATOR_KEY).exists():
+        raise InputError(
+            f"only another key can sign its next epoch; name that one with --key, or copy it to {other}"
+        )
+    return signer.key if signer.stands_for else read_signing_key(other)
+
+
 def with_signer(folder: Path, group: Group, signer: Signer) -> Group:
     """The group with its operator's key, so that its next epoch can be made.
 
-    A group that came from another rollout brings the key of that one, as GROUP/operator.key.
     A stand-in signs the certificates anew, so that a dry run can go on from it as a real run does.
     """
-    chain, key, other = group.chain, signer.key, folder / group.name / OPERATOR_KEY
-    if chain.latest.operator.hex() != signer.public:
-        if not other.exists():
-            raise InputError(
-                f"only another key can sign its next epoch; name that one with --key, or copy it to {other}"
-            )
-        key = key if signer.stands_for else read_signing_key(other)
+    chain, key = group.chain, operator_of(folder, group, signer)
     if signer.stands_for:
         copies: list[Certificate] = []
         for one in chain:

@@ -32,6 +32,7 @@ from rbfoundry.system.durable import write_file
 
 LOG = "applied.log"  # No group's folder has a dot in its name.
 _PURPOSE = b"log"
+_HEAD = "log:"
 
 State = Literal["new", "changed", "unchanged", "blocked", "unlisted"]
 
@@ -160,15 +161,40 @@ def _digest(number: int, run: Applied) -> str:
     return sha256(msgspec.json.encode((number, run))).hexdigest()
 
 
+def _head(number: int, run: Applied) -> str:
+    """It covers the earlier runs too, and is the same before and after this one has finished."""
+    return _HEAD + _digest(number, replace(run, finished=None, signature=b""))[:32]
+
+
+def with_head(roster: Group, head: str, key: Ed25519PrivateKey) -> Group:
+    """Signs its latest certificate anew, so that the controllers hold the log's head.
+
+    The certificate that upgrades a group of 0.5.0 or earlier names only that group.
+    """
+    *earlier, last = roster.chain
+    if last.archive and not earlier:
+        return roster
+    return Group.of([*earlier, replace(last, follows=(head,)).signed(key)]).with_drained(roster.drained or ())
+
+
+def rewritten_since(log: dict[int, Applied]) -> Callable[[Certificate], bool]:
+    """Whether the log is no longer the one that a certificate was signed with."""
+    heads = {_head(number, run) for number, run in log.items()}
+    return lambda one: any(name.startswith(_HEAD) and name not in heads for name in one.follows)
+
+
 @contextmanager
-def logged(folder: Path, entry: Applied, key: Ed25519PrivateKey) -> Iterator[None]:
-    """The entry is on disk before any of its epochs, so there is no epoch that the log does not name."""
+def logged(folder: Path, entry: Applied, key: Ed25519PrivateKey) -> Iterator[str]:
+    """The entry is on disk before any of its epochs, so there is no epoch that the log does not name.
+
+    Yields the log's head.
+    """
     number = max((int(path.stem) for path in _entries(folder)), default=0) + 1
     path = folder / LOG / f"{number:06}.json"
     with suppress(InputError):  # There is none, or it is damaged, which stops no change.
         entry = replace(entry, follows=_digest(number - 1, _read(path.with_stem(f"{number - 1:06}"))))
     write_file(path, pretty(entry.signed(key)))
-    yield
+    yield _head(number, entry)
     write_file(path, pretty(replace(entry, finished=time.time()).signed(key)))
 
 

@@ -27,7 +27,7 @@ from rbfoundry.fleet.rollout.deciding import Decider, MustFollow, NextEpoch, joi
 from rbfoundry.fleet.rollout.differences import DOUBTED, relies_on_signatures
 from rbfoundry.fleet.rollout.epochs import Roster, Signer
 from rbfoundry.fleet.rollout.orders import Orders
-from rbfoundry.fleet.rollout.records import Applied, State, Step, logged, write_record
+from rbfoundry.fleet.rollout.records import Applied, State, Step, logged, with_head, write_record
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Heard, against_first, against_next, staleness
@@ -138,14 +138,17 @@ class Rollout:
         if not (decision.epochs or entry.proposal):
             return
         steps = tuple(step for step in decision.steps if step.bundle)
-        with logged(self.folder, msgspec.structs.replace(entry, steps=steps), self.signer.key):
+        with logged(self.folder, msgspec.structs.replace(entry, steps=steps), self.signer.key) as head:
             for number, epoch in enumerate(decision.epochs, 1):
                 self._on_progress(f"writing group {number:,} of {len(decision.epochs):,}")
-                write_record(self.folder, epoch.roster, epoch.record(entry.proposal))
+                roster = with_head(
+                    epoch.roster, head, epochs.operator_of(self.folder, epoch.before, self.signer)
+                )
+                write_record(self.folder, roster, epoch.record(entry.proposal))
                 bundle = epoch.choice.bundle
                 self._told.append(
                     epochs.write_epoch(
-                        self.folder, epoch.roster, epoch.keys, bundle, self.signer, epoch.why, epoch.options
+                        self.folder, roster, epoch.keys, bundle, self.signer, epoch.why, epoch.options
                     )
                 )
         write_credential(self.folder, status_key)

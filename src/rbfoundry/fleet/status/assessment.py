@@ -11,7 +11,13 @@ from typing import Literal, get_args
 import msgspec
 
 from rbfoundry.controller.certificates.certificate import Certificate
-from rbfoundry.controller.certificates.margin import OF_THE_MARGIN, Margin, allows_cut, cover
+from rbfoundry.controller.certificates.margin import (
+    OF_THE_MARGIN,
+    Margin,
+    allows_cut,
+    cover,
+    left_before_closing,
+)
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.queries import Report
 from rbfoundry.controller.routes import may_be_cut
@@ -87,15 +93,9 @@ def _assess_in(survey: Survey, certificate: Certificate, old_options: OldOptions
     ]
     cut = _cut_links(reports, certificate)
     proof, up = _with_liars(Margin(certificate, cut=cut), well, disputes, charges)
-    margin = proof.faults_left(up) if reports else None
-    unclosed: dict[str, None] = {}
-    for earlier, gone in _open_with_gone_keys(survey, certificate) if reports else ():
-        unclosed |= dict.fromkeys(gone)
-        away = {*gone, *(name for at, name in enumerate(names) if not up >> at & 1)}
-        left = Margin(earlier).faults_left(
-            mask(at for at, name in enumerate(earlier.names) if name not in away)
-        )
-        margin = min(margin or 0, left)
+    down = {name for at, name in enumerate(names) if not up >> at & 1}
+    unclosed = _left_before_closing(survey, certificate, down) if reports else {}
+    margin = min([proof.faults_left(up), *unclosed.values()]) if reports else None
     uncovered = proof.uncovered(up)
     members = list(_members(survey, certificate, up & ~uncovered, uncovered, disputes))
     exposed = _exposed_sites(certificate, up, cut)
@@ -144,13 +144,12 @@ def _assess_in(survey: Survey, certificate: Certificate, old_options: OldOptions
     )
 
 
-def _open_with_gone_keys(survey: Survey, running: Certificate) -> Iterator[tuple[Certificate, list[str]]]:
-    """Each earlier epoch that is not shown to be closed, with its members whose keys are gone."""
-    group, gone = survey.group, survey.chain.gone(running.number)
-    if not survey.why_stale and gone - survey.chain.gone(group.closed_before):
-        for earlier in survey.chain.after(group.with_drained(survey.drained).closed_before - 1):
-            if names := [member.name for member in earlier.members if member.key in gone]:
-                yield earlier, names
+def _left_before_closing(survey: Survey, running: Certificate, down: set[str]) -> dict[str, int]:
+    """The signatures are checked only if a key is gone that the rollout does not know to be closed out."""
+    group, chain = survey.group, survey.chain
+    if survey.why_stale or chain.gone(running.number) <= chain.gone(group.closed_before):
+        return {}
+    return left_before_closing(chain, group.with_drained(survey.drained).closed_before, running.number, down)
 
 
 def _reports(survey: Survey, certificate: Certificate) -> dict[int, Report]:

@@ -1,18 +1,9 @@
-"""Judges a change against an earlier epoch that is still open, with all that followed it. Does no I/O."""
+"""Which members an epoch can do without during a change. Does no I/O."""
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from rbfoundry.controller.certificates.certificate import Certificate, Chain
-from rbfoundry.controller.certificates.changes import check_change
 from rbfoundry.core.protocol import mask
-
-
-def check_changes_since(earlier: Certificate, chain: Chain) -> None:
-    """Controllers may take all the later certificates at once, and so lose all their gone keys at once."""
-    gone = tuple(key for key in earlier.keys if key in chain.gone())
-    check_change(earlier, replace(chain.latest, gone=gone))
 
 
 def may_be_away(certificate: Certificate, names: Collection[str]) -> bool:

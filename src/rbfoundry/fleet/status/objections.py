@@ -5,7 +5,7 @@ from itertools import permutations
 from typing import NamedTuple
 
 from rbfoundry.controller.certificates.certificate import Chain
-from rbfoundry.controller.certificates.changes import UnsafeChange, exposure
+from rbfoundry.controller.certificates.changes import UnsafeChange, check_changes_since, exposure
 from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
 from rbfoundry.controller.certificates.quorums import Quorums
@@ -14,7 +14,7 @@ from rbfoundry.controller.queries import Report
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.core.protocol import mask
 from rbfoundry.fleet.status.assessment import assess, possible_epochs
-from rbfoundry.fleet.status.exposed import check_changes_since, faults_in, may_be_away
+from rbfoundry.fleet.status.exposed import faults_in, may_be_away
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
 _OR_OFFLINE = "or go on regardless with --offline"

@@ -8,8 +8,9 @@ from contextlib import suppress
 import uvloop
 
 from rbfoundry.controller.certificates.certificate import Certificate, Conflict, Entry
-from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.certificates.closing import Drained, closed_before
 from rbfoundry.controller.group import Group, Keys
+from rbfoundry.controller.queries import MOST_SIGNATURES
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.status.query import Answer, ask
 from rbfoundry.system.processes import allow_many_files
@@ -27,6 +28,7 @@ class Survey:
         self.group = group  # as the rollout has it
         self.chain = group.chain  # with the later certificates that controllers have shown
         self.answers: dict[str, Answer] = {}
+        self.drained: set[Drained] = set()  # unchecked
         self.rivals: set[str] = set()  # who has shown a signed certificate that contradicts the chain
         self._witness = ""  # who has shown the chain's latest
         self._checked = set(group.signed)
@@ -39,11 +41,6 @@ class Survey:
         if self.rivals:
             return f"{min(self.rivals)} has an epoch that differs from the rollout's of the same number"
         return ""
-
-    @property
-    def drained(self) -> set[Drained]:
-        """Unchecked."""
-        return {one for answer in self.answers.values() if answer.report for one in answer.report.drained}
 
     @property
     def is_silent(self) -> bool:
@@ -70,6 +67,7 @@ class Survey:
             answer = Answer("claims an epoch for which it shows no certificate")
         elif (newest := self.chain.get(answer.newest)) and answer.digest not in (b"", newest.digest):
             answer = Answer("claims a different epoch of the same number")
+        self.drained.update(answer.report.drained if answer.report else ())
         self.answers[name] = max(self.answers.get(name, answer), answer, key=self._worth)
 
     def _worth(self, answer: Answer) -> tuple[int, bool]:
@@ -113,9 +111,29 @@ class _Asking:
                 if not answer.newest or after < answer.newest <= known or after == known:
                     break
                 after = min(answer.newest - 1, known)
+            if answer.report and len(answer.report.drained) == MOST_SIGNATURES:
+                await self._fetch_closings(member.name, address, due)
         self._ask_members(survey.chain.latest.number)
         if report := survey.answers[member.name].report:
             self._ask_members(report.epoch)
+
+    async def _fetch_closings(self, name: str, address: str, due: float) -> None:
+        """A closing rests on the earlier ones that let members go, and one report may not hold them all."""
+        survey, group = self._survey, self._survey.group
+        after = group.closed_before
+        while after < group.epoch and not self._is_closed():
+            report = (await ask(self._key, group.certificate.group, name, address, after, due)).report
+            page = report.drained if report else []
+            survey.drained.update(page)
+            if len(page) < MOST_SIGNATURES or page[-1].number - 1 <= after:
+                return
+            after = page[-1].number - 1  # whose own signatures may have been cut short
+
+    def _is_closed(self) -> bool:
+        """Unchecked, as it only saves queries: a false signature leaves the epochs open."""
+        survey = self._survey
+        signed = {(one.key, one.number) for one in survey.drained}
+        return closed_before(survey.group.chain, signed, survey.group.closed_before) == survey.group.epoch
 
 
 def survey_all(

@@ -13,8 +13,13 @@ import click
 from rbfoundry.cli.options import FILE, FOLDER, by_name, file_option, named_pairs, network_option
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import Bundle, load_bundle
-from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE, Certificate, Entry
-from rbfoundry.controller.certificates.changes import check_servable, exposure
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE, Certificate, Conflict, Entry
+from rbfoundry.controller.certificates.changes import (
+    UnsafeChange,
+    check_open_epochs,
+    check_servable,
+    exposure,
+)
 from rbfoundry.controller.certificates.closing import Drained
 from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.certificates.signing_keys import (
@@ -142,7 +147,7 @@ def command(
     on_network = _network(network, faults, last, protocol)
     previous, next_key = None, operator
     records: list[Record] = []
-    discarded: tuple[Certificate, ...] = ()
+    discarded: tuple[Certificate, ...] | None = ()
     if after and isinstance(last, Group):
         if share is not None and share << 20 != last.certificate.share:
             raise InputError(f"--share is {share}: the first epoch has fixed the group's share")
@@ -151,8 +156,7 @@ def command(
         previous = previous.with_drained([*(last.drained or ()), *_closing_in(closing, last)])
         records = Record(key_file).with_copies() if discard else [Record(key_file)]
         if discard:
-            signed = reduce(lambda chain, record: record.extending(chain), records, last.chain)
-            discarded = signed.after(last.epoch)
+            discarded = _discarded(last, records)
         if new_operator and all(
             one.folder.resolve() != Record(new_operator).folder.resolve() for one in records
         ):
@@ -175,15 +179,11 @@ def command(
         follows=key_sets(last),
         gone=gone,
         archive=_digest(archive, last) if archive and last else None,
-        discarded=discarded,
+        discarded=discarded or (),
     )
     check_servable(group.certificate)
-    if previous and (danger := exposure(previous.chain, group.closed_before, group.chain)):
-        raise InputError(
-            f"{after} does not show that the epochs before {previous.epoch} have closed, so a new member "
-            f"would trust {danger}. Pass a running member's group.json with --closing. If health shows that "
-            "the closing still waits for a dead member, name that with --gone"
-        )
+    if after and previous:
+        _require_closing(after, previous, group)
     if elsewhere := new_operator or operator:
         locks = has_passphrase(elsewhere)
     else:
@@ -191,15 +191,54 @@ def command(
     try:
         with ExitStack() as recording:
             for record in records:
-                recording.enter_context(record.adding(group.chain))
+                recording.enter_context(record.adding(group.chain, replaces=discarded is None))
             save_group(folder, group, keys, with_operator=not elsewhere, locks=locks)
             if records and not elsewhere:
                 records[0].note_copy(folder / OPERATOR_KEY)
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, elsewhere or folder / OPERATOR_KEY)
+    if discarded is None:
+        paragraph(
+            f"It replaces the discarded epoch {group.epoch}. Delete those files, and give them to nobody."
+        )
     if locks and keys:
         paragraph("The key files are locked by its passphrase. Copy each out with `rbfoundry fleet export`.")
+
+
+def _require_closing(after: Path, previous: Group, group: Group) -> None:
+    chains = previous.chain, group.closed_before, group.chain
+    if danger := exposure(*chains):
+        danger = f"a new member would trust {danger}"
+    else:
+        try:
+            return check_open_epochs(*chains)
+        except UnsafeChange:
+            danger = "this change and the earlier ones together would take away too many keys"
+    raise InputError(
+        f"{after} does not show that the epochs before {previous.epoch} have closed, so {danger}. Pass a "
+        "running member's group.json with --closing. If health shows that the closing still waits for a dead "
+        "member, name that with --gone"
+    )
+
+
+def _discarded(last: Group, records: list[Record]) -> tuple[Certificate, ...] | None:
+    """Those that the next certificate passes over, or None if it must take their place.
+
+    Members trust each certificate that they are shown until its epoch closes, and obey a forced closing at
+    once. So a mistake in either must never reach them.
+    """
+    try:
+        signed = reduce(lambda chain, record: record.extending(chain), records, last.chain).after(last.epoch)
+    except Conflict:  # An epoch was replaced, although members had been given it.
+        return None
+    good = last.certificate
+    is_harmless = all(
+        (each.faults, each.layout) == (good.faults, good.layout)
+        and (each.archive != good.archive or not each.force)
+        for each in signed
+    )
+    return signed if is_harmless else None
 
 
 def _closing_in(path: Path | None, last: Group) -> tuple[Drained, ...]:

@@ -45,7 +45,7 @@ class Archive:
             write_note(self._store, "archive reported", digest)
 
     def note_surplus(self, has_surplus: bool) -> None:
-        """Only a folder that was converted without the file can have more than the archive."""
+        """A folder has more than the archive only if an earlier release converted it without the file."""
         self._has_surplus = has_surplus
         write_note(self._store, "archive surplus", has_surplus)
 

@@ -204,7 +204,7 @@ class Opening:
         unnamed = [] if self.is_put_off else unnamed
         self._reopenings.update(unnamed)
         is_usurped = any(row.at.low > row.at.signed for row in stream.rows)  # It has skipped a thief's slots.
-        if stream.epoch < now.number or unnamed or is_usurped:
+        if stream.epoch < now.number or stream.signed.bundle != now.bundle or unnamed or is_usurped:
             self.is_wanted = True
             return True
         if stream.order < folder.rival:

@@ -1,16 +1,8 @@
-"""What still goes wrong around a change of a running group."""
+"""Changes of a running group that leave an epoch open, split it or close it by force."""
 
-import pytest
-
-from rbfoundry.controller.certificates.closing import Drained
-from rbfoundry.controller.queries import report_of
-from testbed.certificates import Operator, unproven
+from testbed.certificates import unproven
 from testbed.known import source
 from tests.controller.runtime.rig import Rig, until
-
-
-def known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 async def reload(rig, names):
@@ -18,7 +10,6 @@ async def reload(rig, names):
         await rig.nodes[name].reconfigure(*rig.files(name))
 
 
-@known_issue("health counts only the faults of the running epoch")
 async def test_a_member_counts_a_gone_key_as_a_fault_until_the_closing(tmp_path):
     async with Rig(tmp_path, "eager", "abcdefg", "crash:2") as rig:
         await rig.stop("g")  # which keeps the first epoch open
@@ -31,7 +22,6 @@ async def test_a_member_counts_a_gone_key_as_a_fault_until_the_closing(tmp_path)
         assert rig.nodes["a"].health().faults_left == 0
 
 
-@known_issue("a member's choice of bundle holds for its epoch")
 async def test_the_right_bundle_ends_a_split_in_an_epoch_that_names_none(tmp_path):
     async with Rig(tmp_path, "eager", "ab", "crash:1") as rig:
         wrong, addresses = rig.bundle, {name: rig.listen(name) for name in "ab"}
@@ -43,8 +33,17 @@ async def test_the_right_bundle_ends_a_split_in_an_epoch_that_names_none(tmp_pat
         await rig.start("b", files=(wrong, *rig.files("b")[1:]))
         await until(lambda: all(node.health().epoch == 2 for node in rig.nodes.values()))
         await until(lambda: rig.nodes["a"].health().members["b"] == "refused")
+        ids = await rig.send("b", [b"apart"])
         await rig.stop("b")
         await rig.start("b")
+        ids += await rig.send("b", [b"returning"])
+        await until(lambda: rig.nodes["b"].machine.context.entered.bundle == rig.bundle.digest)
+        ids += await rig.send("b", [b"together"])
+        await rig.settle()
+        assert [event.id for event in rig.log("a")] == ids
+        await rig.stop("b")
+        await rig.start("b", files=(wrong, *rig.files("b")[1:]))
+        await rig.settle()
         assert rig.nodes["b"].machine.context.entered.bundle == rig.bundle.digest
 
 
@@ -60,18 +59,3 @@ async def test_a_new_member_gets_the_history_in_order_after_a_closing_by_force(t
         await rig.start("e", first_start=True)
         await until(lambda: len(rig.events["e"]) == 2)
         assert [event.payload for event in rig.events["e"]] == [b"first", b"second"]
-
-
-@known_issue("a report has only the last 64 signatures")
-async def test_a_report_proves_the_last_closing_long_after_a_removal(tmp_path):
-    operator, names = Operator(), "abcdefghijklmnopq"
-    operator.certify(names, ["crash:1"])
-    signatures = []
-    for signers in names, *[names[:-1]] * 4:
-        operator.certify(names[:-1], ["crash:1"])
-        signatures += (Drained.of(operator.keys(name), operator.group.certificate) for name in signers)
-    if operator.group.with_drained(signatures).closed_before != 6:
-        pytest.fail("the epochs did not close")
-    async with Rig(tmp_path) as rig:
-        report = report_of(rig.nodes["a"].health(), 6, drained=signatures)
-    assert operator.group.with_drained(report.drained).closed_before == 6
