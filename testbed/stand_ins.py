@@ -29,11 +29,8 @@ class StandIn(Owner):
     def newest_digest(self):
         return self._digests.get(self.newest, b"")
 
-    def knows(self, key):
-        return key in self._monitors
-
-    def certificates_after(self, number):
-        return self.certificates[number:]
+    def certificates_for(self, key, after):
+        return self.certificates[after:] if key in self._monitors else []
 
     def admits(self, channel):
         return channel.peer_key == self._monitor

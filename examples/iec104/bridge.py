@@ -130,8 +130,11 @@ class Bridge:
                 save_at = time.monotonic() + PAUSE_SECONDS
 
     async def carry_out(self, rtu, event, name, on):
+        if event["id"] in self.state.taken:
+            return
         point = self.points["commands"][name]
         if objection(event | {"event": "delivery", "late": False}, point["origins"], time.time()) is None:
+            self.state.taken[event["id"]] = event["expires"]
             self.state.save(event["position"], [name, on])  # From here on, its sender is owed an answer.
         if why := objection(event, point["origins"], time.time()):
             logging.warning("not carried out, since %s: %s on=%s from %s", why, name, on, event["origin"])

@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import socket
+import time
 
 
 class RefusedRequest(ConnectionError):
@@ -84,7 +85,9 @@ async def follow(path, reader, position):
 class State:
     """The last event that the bridge has taken, and the command that it may have passed on unanswered.
 
-    Only one bridge can have the file, so one that was paused cannot act beside its successor.
+    It also has the ids of the unexpired commands that it has taken, since a controller that has lost its disk
+    brings them again. Only one bridge can have the file, so one that was paused cannot act beside
+    its successor.
     """
 
     def __init__(self, path):
@@ -94,6 +97,7 @@ class State:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             saved = json.loads(path.read_text()) if path.exists() else {"position": None, "command": None}
             self.position, self.command = saved["position"], saved["command"]
+            self.taken = dict(saved.get("taken", {}))  # each with its expiry
         except BlockingIOError:
             raise SystemExit(f"{path}: another bridge is using it") from None
         except (OSError, ValueError, LookupError, TypeError) as error:
@@ -101,8 +105,10 @@ class State:
 
     def save(self, position, command=None):
         self.position, self.command = position, command
+        self.taken = {id: expires for id, expires in self.taken.items() if expires > time.time()}
         with open(draft := f"{self._path}.new", "w") as file:
-            print(json.dumps({"position": position, "command": command}), file=file, flush=True)
+            saved = {"position": position, "command": command, "taken": self.taken}
+            print(json.dumps(saved), file=file, flush=True)
             os.fsync(file.fileno())
         os.replace(draft, self._path)
         folder = os.open(self._path.parent, os.O_RDONLY)

@@ -73,8 +73,9 @@ def node(name, *options):
     return running(*RBFOUNDRY, "node", "bundle", "epoch/group.json", *own, *options)
 
 
-def bridge(port, points=EXAMPLE / "points.toml", **streams):
-    return running(PYTHON, "-B", EXAMPLE / "bridge.py", points, "b/socket", "127.0.0.1", port, **streams)
+def bridge(port, points=EXAMPLE / "points.toml", reader="iec104", **streams):
+    words = points, "b/socket", "127.0.0.1", port, "--reader", reader, "--state", "iec104.state"
+    return running(PYTHON, "-B", EXAMPLE / "bridge.py", *words, **streams)
 
 
 def reports_of_b(group):
@@ -143,11 +144,11 @@ class Outstation:
 
 
 @contextmanager
-def bridged(reports, on=False):
+def bridged(reports, on=False, **options):
     """A bridge that has broadcast its first interrogation, and its outstation."""
     with (
         socket.create_server(("127.0.0.1", 0)) as listening,
-        bridge(listening.getsockname()[1]) as process,
+        bridge(listening.getsockname()[1], **options) as process,
         closing(Outstation(listening)) as outstation,
     ):
         outstation.answer_interrogation(on)
@@ -350,6 +351,21 @@ def test_a_command_that_may_have_been_passed_on_is_reported_and_not_repeated(gro
         outstation.answer_command(False, CONFIRMATION)
         answers = (report for report in reports if "answer" in report)
         assert [next(answers), next(answers)] == [answer(True, None), answer(False, True)]
+
+
+@needs_library
+def test_a_command_is_not_answered_again_once_the_controller_refuses_the_position(group):
+    with bridged(reports := reports_of_b(group)) as (_, outstation):
+        group["a"].send(command(True), urgent=True, expires_in=600)
+        outstation.answer_command(True, CONFIRMATION)
+        assert next(reports) == answer(True, True)
+        wait_until_answered()
+    state = Path("iec104.state")
+    state.write_text(json.dumps(json.loads(state.read_text()) | {"position": 7}))
+    with bridged(None, reader="new") as (_, outstation):  # A new disk knows no reader either.
+        group["a"].send(command(False), urgent=True, expires_in=600)
+        outstation.answer_command(False, CONFIRMATION)
+        assert next(report for report in reports if "answer" in report) == answer(False, True)
 
 
 def test_two_bridges_cannot_share_a_state(tmp_path):

@@ -85,11 +85,8 @@ class Owner:
     def newest_digest(self) -> bytes:
         return b""
 
-    def knows(self, key: bytes) -> bool:
-        """Whether the holder of this key may be shown the certificates."""
-        return False
-
-    def certificates_after(self, number: int) -> list[bytes]:
+    def certificates_for(self, key: bytes, after: int) -> list[bytes]:
+        """Those with higher numbers that the holder of this key may be shown."""
         return []
 
     def on_certificates(self, channel: "Channel", certificates: list[bytes]) -> None:
@@ -295,9 +292,7 @@ class Channel(asyncio.Protocol):
     def _take_signature(self, data: bytes) -> None:
         if not verify(self.peer_key, _PURPOSE, self._to_be_signed, data):
             return self._refuse("it does not hold the key that it shows")
-        owner = self._owner
-        newer = owner.certificates_after(self.peer_certificate) if owner.knows(self.peer_key) else []
-        newer = newer[:_CERTIFICATES]
+        newer = self._owner.certificates_for(self.peer_key, self.peer_certificate)[:_CERTIFICATES]
         while sum(map(len, newer)) > MAX_CERTIFICATE_BYTES:
             newer.pop()
         self._take, self._longest = self._take_certificates, _MAX_CHAIN_BYTES

@@ -199,12 +199,9 @@ class Links(Owner):
     def newest_digest(self) -> bytes:
         return self._machine.chain.latest.digest
 
-    def knows(self, key: bytes) -> bool:
-        """An earlier member or monitor too, which has to learn that it has been replaced."""
-        return any(key in each.index or key == each.monitor for each in self._machine.chain)
-
-    def certificates_after(self, number: int) -> list[bytes]:
-        return [certificate.to_bytes() for certificate in self._machine.chain.after(number)]
+    def certificates_for(self, key: bytes, after: int) -> list[bytes]:
+        last = self._machine.chain.last_shown_to(key)
+        return [each.to_bytes() for each in self._machine.chain.after(after) if each.number <= last]
 
     def on_certificates(self, channel: Channel, certificates: list[bytes]) -> None:
         for certificate in () if channel.peer == MONITOR else certificates:
@@ -235,7 +232,9 @@ class Links(Owner):
         if channel.peer == MONITOR:
             return self._queries.answer(channel, self.report(channel.peer_certificate))
         key, transport = channel.peer_key, channel.transport
-        if transport is None or channel.peer in self.blocked or self._charge(key, 0) > _BURST_SECONDS:
+        is_long_gone = self._machine.chain.last_shown_to(key) < self.newest_certificate()
+        is_barred = is_long_gone or channel.peer in self.blocked
+        if transport is None or is_barred or self._charge(key, 0) > _BURST_SECONDS:
             channel.close()
             return
         channel.pause_seconds = self._charge(key, _CONNECTION_SECONDS)

@@ -56,7 +56,8 @@ class Sending:
 
     A writer is known by its `on_answer`, and must itself bound how many of its broadcasts are unanswered.
     When it changes lanes, those that wait go beyond the window, with any that are ahead of them. So the
-    new one waits for none of them, and yet gets a later answer.
+    new one waits for none of them, and yet gets a later answer. That stops at the shelf, which would not
+    fit in memory.
     """
 
     def __init__(self, machine: Machine) -> None:
@@ -89,7 +90,7 @@ class Sending:
 
     def offer(self, one: Broadcast, gap: Gap | None = None) -> None:
         passed = self._last[not one.urgent].get(one.on_answer)
-        while passed and self.lacks_room(passed):
+        while passed and self.lacks_room(passed) and (passed.urgent or not self._is_shelf_next()):
             self._let_in(passed.urgent)
         one.turn = self._machine.take_turn(one.time_ns, one.is_alarm)
         if gap:

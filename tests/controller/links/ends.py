@@ -24,11 +24,8 @@ class Side(Owner):
     def newest_certificate(self):
         return len(self.certificates)
 
-    def knows(self, key):
-        return key in self.members | self.former
-
-    def certificates_after(self, number):
-        return self.certificates[number:]
+    def certificates_for(self, key, after):
+        return self.certificates[after:] if key in self.members | self.former else []
 
     def on_certificates(self, channel, certificates):
         self.certificates += certificates

@@ -10,6 +10,8 @@ from rbfoundry.core.problem import Problem
 from rbfoundry.fleet.inventory.cells import Unreadable
 from rbfoundry.fleet.inventory.kinds import failure_kind
 from rbfoundry.fleet.rollout.installed import misfits
+from rbfoundry.fleet.status.objections import _heard, against_next
+from rbfoundry.fleet.status.survey import Survey
 from testbed.certificates import Operator
 from tests.controller.links.ends import CuttingRig
 from tests.controller.runtime.rig import until
@@ -135,6 +137,27 @@ def test_a_cut_link_uses_up_margin_though_the_members_go_round_it(faults, relaye
     status = judged(operator, down, a=usual._replace(report=replace(usual.report, relayed=list(relayed))))
     assert (status.verdict, status.margin) == expected
     assert ("the link between a and b is down" in status.problems) == bool(relayed)
+
+
+@pytest.mark.parametrize(
+    ("faults", "relayed", "replaced", "is_blocked"),
+    [
+        (["cut:1", "crash:1"], "b", "c", True),
+        (["cut:1", "crash:1"], "b", "a", False),
+        (["cut:1", "crash:1"], "", "c", False),
+        (["cut:1,crash:1"], "b", "c", False),
+    ],
+)
+def test_no_key_is_replaced_while_a_cut_link_has_used_up_the_margin(faults, relayed, replaced, is_blocked):
+    operator = signed_for(RING, *faults)
+    survey = Survey(before := operator.group)
+    for name in "abc":
+        usual = answer(operator, name)
+        survey.take(name, usual._replace(report=replace(usual.report, relayed=list(relayed * (name == "a")))))
+    old, new = operator.keys(replaced), operator.replace_key(replaced)
+    operator.certify("abc", faults, network=parse_network(RING), gone=(old.public,))
+    why = against_next(_heard(survey), operator.group, [new], before, needs_all_up=False)
+    assert ("while the link between a and b is down" in why, bool(why)) == (is_blocked, is_blocked)
 
 
 async def test_running_members_report_the_link_that_they_go_round(tmp_path):

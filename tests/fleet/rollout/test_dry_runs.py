@@ -37,7 +37,10 @@ def test_a_group_whose_price_has_risen_is_searched_again_and_the_rise_is_shown(d
     assert desk.propose()["Moor"]["why"] == "" and None not in desk.searches
     edit("net.toml", "price = 20", "price = 900")
     step = desk.propose()["Moor"]
-    assert step["state"] == "unchanged" and "the mean price of its plans has risen from " in step["why"]
+    assert (
+        step["state"] == "unchanged"
+        and "the mean price of its installed plans has risen from " in step["why"]
+    )
     assert desk.searches.count(None) == 1
     assert "Moor: the mean price" in desk.run(
         "fleet", "fleet.csv", "--rollout", "out", "--dry-run", "--offline"

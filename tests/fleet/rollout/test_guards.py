@@ -34,6 +34,7 @@ class Controllers:
     def __init__(self, folder):
         self.folder, self.epoch, self.dead, self.has_closed = folder, 1, (), True
         self.recovering = self.cut_off = self.cut_link = ()
+        self.started = {}
 
     def survey(self, group):
         survey, home = Survey(group), self.folder / f"north/epoch-{self.epoch}"
@@ -47,7 +48,14 @@ class Controllers:
                     states[name] = "unreachable"
             if own.member in self.cut_link:
                 states |= {name: "unreachable" for name in self.cut_link if name != own.member}
-            report = Report(self.epoch, self.epoch, states, [], drained=drained)
+            report = Report(
+                self.epoch,
+                self.epoch,
+                states,
+                [],
+                drained=drained,
+                started_epoch=self.started.get(own.member, 0),
+            )
             answer = Answer(key=own.public, newest=self.epoch, certificates=running.signed, report=report)
             survey.take(own.member, Answer("is silent") if own.member in self.dead else answer)
         return survey
@@ -194,6 +202,17 @@ def test_a_second_apply_repeats_the_steps_that_the_controllers_have_not_taken(ro
         roll(FIVE, "bracha", renew=["North"], is_reported=False)
         steps = epochs.device_steps(north.folder, "north")
         assert steps == dict.fromkeys(["n1", "n2", "n3", "n5"], "reload") | {"n4": step}
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_a_controller_that_has_missed_its_restart_is_not_told_to_reload(roll, north, is_silent):
+    """The others have entered the epoch that has moved it."""
+    moved = [*FIVE[:4], FIVE[4].replace("1.5", "1.9")]
+    roll(moved, "bracha")
+    north.epoch, north.dead, north.started = 2, ["n5"] * is_silent, {"n5": 1, "n4": 1}
+    roll(moved, "bracha", renew=["North"], is_reported=False)
+    steps = epochs.device_steps(north.folder, "north")
+    assert steps == dict.fromkeys(["n1", "n2", "n3", "n4"], "reload") | {"n5": "restart"}
 
 
 @pytest.mark.parametrize(

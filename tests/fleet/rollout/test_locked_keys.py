@@ -49,6 +49,9 @@ def test_no_secret_is_stored_and_an_export_starts_a_controller(run):
     assert not Path("devices").exists()
     run("fleet export out/north/epoch-2 devices", env=SECRET)
     assert "has the files of epoch 2" in run("fleet export out/north/epoch-1 devices", env=SECRET, code=2)
+    old_key = "fleet export out/north/epoch-1/{0}/member.keys devices/{0}/member.keys".format
+    assert "no longer lists the key" in run(old_key("n2"), env=SECRET, code=2)
+    run(old_key("n1"), env=SECRET)
     run("fleet export out/north/epoch-1/n2 former", env=SECRET)
     run("fleet export out/status.key monitor/status.key", env=SECRET)
     members = [member(home) for home in sorted(Path("devices").iterdir())]

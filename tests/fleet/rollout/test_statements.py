@@ -39,9 +39,13 @@ def test_a_dossier_cites_only_a_run_of_the_groups_own_plans_and_network(desk, is
 
 
 @pytest.mark.parametrize("change", [None, "price", "ranks"])
-def test_a_dossier_cites_a_run_under_other_names_only_of_the_same_design_and_plans(desk, change):
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_a_dossier_cites_a_run_under_other_names_only_of_the_same_design_and_plans(desk, change, is_sorted):
     desk.roll()
     edit("out/moor/record-1.json", "ledger_format", "drills")
+    if is_sorted:
+        Path("out/moor/record-1.json").unlink()
+        edit("net.toml", '"a", "b", "c", "d"', '"d", "c", "b", "a"')
     [request] = (one for one in desk._requests.values() if one.plans)
     network = request.question.network
     network = re.sub(r"price = (\d+)", r"price = 1\1", network) if change == "price" else network

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import time
 from contextlib import asynccontextmanager
+from functools import partial
 from itertools import pairwise
 from types import SimpleNamespace
 
@@ -68,10 +69,7 @@ async def test_a_member_that_cannot_vote_yet_is_a_fault_and_names_the_peer_that_
 
 async def test_the_key_can_change_nothing(tmp_path):
     class Pushing(Owner):
-        def knows(self, key):
-            return True
-
-        def certificates_after(self, number):
+        def certificates_for(self, key, after):
             return [rig.operator.chain.latest.to_bytes()]
 
         def admits(self, channel):
@@ -217,3 +215,48 @@ async def test_a_survey_proves_the_last_closing_long_after_a_removal(tmp_path, s
     finally:
         await rig.__aexit__()
     assert rig.operator.group.with_drained(survey.drained).closed_before == len(sizes)
+
+
+async def test_a_key_that_was_replaced_learns_of_that_and_of_no_later_certificate(tmp_path):
+    class Thief(Owner):
+        def on_certificates(self, channel, certificates):
+            seen.extend(certificates)
+
+        def admits(self, channel):
+            return True
+
+        def on_frame(self, channel, frame):
+            seen.append(frame)
+
+    async with Monitored(tmp_path) as rig:
+        await rig.stop("d")
+        stolen, _ = rig.operator.keys("d"), rig.operator.replace_key("d")
+        for gone in (stolen.public,), ():
+            rig.new_epoch("bracha", "abcd", Keys.generate("monitor").public, gone=gone)
+        await rig.nodes["a"].reconfigure(*rig.files("a"))
+        for key, name in (stolen, "d"), (KEY, MONITOR):
+            seen, thief = [], Thief(key, rig.operator.chain.first.group)
+            thief.name = name
+            _, channel = await asyncio.get_running_loop().create_connection(
+                partial(Channel, thief, "a", 1 << 20), *rig.sockets["a"].getsockname()
+            )
+            await asyncio.wait_for(channel.closed.wait(), PATIENCE_SECONDS)
+            assert seen == list(rig.operator.group.signed[:2])
+
+
+async def test_a_group_that_was_changed_beside_a_dead_member_is_held_up_until_it_is_attested(tmp_path):
+    async with Monitored(tmp_path, "eager", "abc", "crash:1") as rig:
+        await rig.stop("c")
+        rig.sockets["c"].close()
+        assert (await status_of(rig.operator.group)).verdict == "no margin"
+        addresses = {one.name: one.address for one in rig.operator.group.members}
+        rig.operator.certify("abc", ["crash:1"], rig.bundle, addresses=addresses, monitor=KEY.public)
+        for name, node in rig.nodes.items():
+            await node.reconfigure(*rig.files(name))
+        await until(lambda: all("sends only" in str(node.health().warnings) for node in rig.nodes.values()))
+        assert (await status_of(rig.operator.group)).verdict == "held up"
+        for node in rig.nodes.values():
+            node.attest()
+        await rig.nodes["a"].confirmed(await rig.nodes["a"].broadcast(b"setting"))
+        await rig.nodes["b"].confirmed(await rig.nodes["b"].broadcast(b"setting"))
+        assert (await status_of(rig.operator.group)).verdict == "no margin"

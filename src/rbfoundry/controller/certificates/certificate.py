@@ -276,6 +276,16 @@ class Chain:
         """The keys that certificates up to `number`, or else all of them, have written off."""
         return frozenset(key for each in self._between(0, number) for key in each.gone)
 
+    def last_shown_to(self, key: bytes) -> int:
+        """The number of the last certificate that a key may see, or 0 for a stranger's.
+
+        A key that is written off or replaced may be stolen, so it learns of that and of nothing later.
+        """
+        if key in self._names:
+            return next((each.number for each in self if key in each.gone), self.latest.number)
+        replaced_in = max((each.number + 1 for each in self if each.monitor == key), default=0)
+        return min(replaced_in, self.latest.number)
+
     def seats(self, epoch: int, number: int | None = None) -> tuple[bytes | None, ...]:
         """The key that acts for each member of an epoch, as of certificate `number`, or else the latest.
 

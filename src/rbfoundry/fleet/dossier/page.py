@@ -9,7 +9,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from hashlib import sha256
 from importlib.metadata import version
 from pathlib import Path
@@ -31,6 +31,7 @@ from rbfoundry.controller.streams.health import digest_in_health
 from rbfoundry.core.adversary import Faults
 from rbfoundry.core.errors import InputError
 from rbfoundry.core.model import Model
+from rbfoundry.core.problem import Problem
 from rbfoundry.explain import claims
 from rbfoundry.explain.pages import environment, stylesheet
 from rbfoundry.fleet.dossier.briefs import appendix, brief_of
@@ -156,6 +157,8 @@ def _with_epoch(
         unknown = "the ledger has no proof of its protocol, so it cannot say whether that still stands"
         doubts.append(DOUBTED if "doubted" in trusts else unknown)
     proofs, request = (request.proofs, replace(request, proofs=())) if request else ((), None)
+    if not request and isinstance(roster, Certified):
+        show = partial(_as_first_listed, show, roster, network)
     if any(one.live and one.live.is_outdated for one in proofs):
         runs = latest_runs(bundle, network, show)
         # Plans that won only under an earlier tariff are run again on the network of that request.
@@ -173,6 +176,21 @@ def _with_epoch(
         proofs = tuple(_proved_again(proofs, fallen, standing)) if request else standing
     dossier.proofs[name := sha256(msgspec.json.encode((digests[-1], proofs))).hexdigest()[:16]] = proofs
     return Entry(entry.group, entry.rows, digests[0], digests[1], request, name, tuple(doubts))
+
+
+def _as_first_listed(
+    show: Show, roster: Certified, network: Problem | None, key: str
+) -> api.KeyReport | None:
+    """A run under other names fits only the order in which the nodes were asked about.
+
+    If that request is lost, and the rows have been sorted, the certificate still has their first order.
+    """
+    report, nodes = show(key), {file_name(node): node for node in (network.ranks if network else ())}
+    if report is None or nodes.keys() != set(roster.names):
+        return report
+    order = tuple(map(nodes.__getitem__, roster.names))
+    runs = (run.for_nodes(order) for run in report.live if len(run.report.get("nodes", ())) == len(order))
+    return replace(report, live=(*runs, *report.live))
 
 
 def _unfit_files(epoch: Path, roster: Roster) -> Iterator[str]:

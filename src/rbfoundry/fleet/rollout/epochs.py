@@ -193,7 +193,8 @@ def device_steps(folder: Path, name: str) -> dict[str, str]:
     for member in dict.fromkeys([*before.names, *now.names, *older]):
         old = setup(now.chain.get(older.get(member, 0)) or before.certificate, member)
         if new := setup(now.certificate, member):
-            steps[member] = "start" if old is None else "reload" if old == new else "restart"
+            is_enough = old == new and older.get(member) != 0
+            steps[member] = "start" if old is None else "reload" if is_enough else "restart"
         elif old:
             steps[member] = "let it stop"
     return steps

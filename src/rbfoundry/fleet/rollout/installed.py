@@ -94,7 +94,8 @@ def charges_of(problem: Problem, bundle: Bundle) -> Iterator[tuple[str, Charges]
 def too_slow(problem: Problem, bundle: Bundle, max_delay: int) -> Iterator[str]:
     for origin, charged in charges_of(problem, bundle):
         if not Limits(max_delay=max_delay).admit(charged):
-            yield f"the plan from {origin} takes more than {max_delay} ms"
+            how = "no longer delivers" if charged.delay is None else f"takes more than {max_delay} ms"
+            yield f"the plan from {origin} {how}"
             return
 
 
@@ -120,10 +121,10 @@ def rises(problem: Problem, signed: Roster, bundle: Bundle) -> Iterator[str]:
     ]
     old, new = (fmean(charged.price for charged in some) for some in (then, now))
     if new > old:
-        yield f"the mean price of its plans has risen from {old:,.1f} to {new:,.1f}"
+        yield f"the mean price of its installed plans has risen from {old:,.1f} to {new:,.1f}"
     old, new = (max(charged.delay or 0 for charged in some) for some in (then, now))
     if new > old:
-        yield f"the worst delay of its plans has risen from {old:,} to {new:,} ms"
+        yield f"the worst delay of its installed plans has risen from {old:,} to {new:,} ms"
 
 
 def gains(plans: Sequence[api.Plan], problem: Problem, bundle: Bundle) -> Iterator[str]:

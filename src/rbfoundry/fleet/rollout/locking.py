@@ -7,7 +7,13 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rbfoundry.controller.certificates.files import read_bytes
-from rbfoundry.controller.certificates.locked_keys import LockedKeys, lock_file, read_locked, unlock_file
+from rbfoundry.controller.certificates.locked_keys import (
+    LockedKeys,
+    load_stored,
+    lock_file,
+    read_locked,
+    unlock_file,
+)
 from rbfoundry.controller.group import GROUP_FILE, Group
 from rbfoundry.controller.keys import public_key
 from rbfoundry.core.errors import InputError
@@ -61,6 +67,8 @@ def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]
     for copy, path in files.items():
         if path.name == GROUP_FILE:
             _require_not_older(path, copy)
+        elif path.suffix == ".keys":
+            _require_not_retired(path, copy.with_name(GROUP_FILE))
     small = {path: _bare(path, key_file) for path in files.values() if path.name != epochs.ARCHIVE}
     for copy, path in files.items():
         mode = path.stat().st_mode & 0o777
@@ -80,6 +88,19 @@ def _require_not_older(source: Path, copy: Path) -> None:
         raise InputError(
             f"{copy.parent} has the files of epoch {there.epoch}, and {source.parent} those of epoch "
             f"{coming.epoch}: expected the latest, since controllers never return to an earlier epoch"
+        )
+
+
+def _require_not_retired(source: Path, group_file: Path) -> None:
+    """The same for a key file that is exported alone, to the folder of that group file."""
+    try:
+        key, there = load_stored(source).public, Group.load(group_file)
+    except InputError:
+        return
+    if there.chain.name_of(key) and key not in there.certificate.index:
+        raise InputError(
+            f"{group_file.parent} has the files of epoch {there.epoch}, which no longer lists the key in "
+            f"{source}: expected the latest key, since a controller cannot start with one that was replaced"
         )
 
 

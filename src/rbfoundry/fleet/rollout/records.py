@@ -74,9 +74,8 @@ class EpochRecord(Struct, frozen=True, omit_defaults=True):
     keys_due: tuple[bytes, ...] = ()  # the public keys that a renewal has yet to replace
     provenance: Provenance | None = None
     options: Options = ()
-    older_files: tuple[
-        tuple[str, int], ...
-    ] = ()  # controllers that had yet to take the last, with their epochs
+    # The controllers that had not started with the last epoch's files, each with its epoch, or 0 if unknown.
+    older_files: tuple[tuple[str, int], ...] = ()
 
 
 def _record_path(folder: Path, certificate: Certificate) -> Path:

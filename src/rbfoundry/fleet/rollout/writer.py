@@ -332,10 +332,11 @@ class Rollout:
 
 
 def _older_files(heard: Heard, before: Certified) -> tuple[tuple[str, int], ...]:
-    """A silent controller is taken to have the files of the epoch that its group runs."""
+    """Nothing is known of a silent controller's files, so it gets the epoch 0."""
     usual = min(heard.epochs, default=before.epoch)
     names = {name for certificate in before.chain.after(usual - 1) for name in certificate.names}
-    files = ((name, heard.files.get(name, usual)) for name in sorted(names))
+    silent = set(heard.absent) & set(before.names)
+    files = ((name, heard.files.get(name, 0 if name in silent else usual)) for name in sorted(names))
     return tuple((name, epoch) for name, epoch in files if epoch < before.epoch)
 
 

@@ -21,6 +21,7 @@ from rbfoundry.controller.certificates.margin import (
 from rbfoundry.controller.certificates.quorums import Quorums
 from rbfoundry.controller.queries import Report
 from rbfoundry.controller.routes import may_be_cut
+from rbfoundry.controller.streams.health import Wait
 from rbfoundry.core.pairs import Pairs, listed, pairs_of
 from rbfoundry.core.protocol import mask, ranks
 from rbfoundry.fleet.status.credential import OldOptions
@@ -31,6 +32,7 @@ Verdict = Literal[  # the most urgent first
     "outside model",
     "no answer",
     "rollout stale",
+    "held up",
     "no margin",
     "degraded",
     "drift",
@@ -38,6 +40,7 @@ Verdict = Literal[  # the most urgent first
     "not asked",
     "ok",
 ]
+_HELD_UP = tuple(wait.value for wait in (Wait.SENDING, Wait.LISTING, Wait.RANKING, Wait.ADMITTING))
 Disputes = set[tuple[int, int]]  # a member, and one that it does not show as up
 
 
@@ -114,6 +117,7 @@ def _assess_in(survey: Survey, certificate: Certificate, old_options: OldOptions
         "outside model": margin is not None and margin < 0,
         "rollout stale": survey.why_stale,
         "no answer": margin is None,
+        "held up": any(text.startswith(_HELD_UP) for one in reports.values() for text in one.warnings),
         "no margin": margin == 0 and (up != quorums.everyone or cut),
         "degraded": up != quorums.everyone or cut,
         "drift": drifts or outdated or unclosed,
@@ -124,7 +128,7 @@ def _assess_in(survey: Survey, certificate: Certificate, old_options: OldOptions
         survey.why_stale,
         f"epoch {latest.number} {_progress(survey)}" if drifts else "",
         *_together((member.name, member.problem) for member in members if member.problem),
-        *(f"the link between {names[one]} and {names[other]} is down" for one, other in listed(cut)),
+        *(f"the link between {one} and {other} is down" for one, other in detours(survey, certificate)),
         *_together(outdated),
         *_together((name, "counts as a fault until the earlier epochs close") for name in unclosed),
         f"it cannot now lose the site {' or '.join(exposed)}" if exposed else "",
@@ -170,6 +174,12 @@ def _cut_links(reports: dict[int, Report], certificate: Certificate) -> Pairs:
         if name in report.relayed and one != other and may_be_cut(certificate.adversary, one, other)
         if certificate.network.links[one][other]
     )
+
+
+def detours(survey: Survey, certificate: Certificate) -> list[tuple[str, str]]:
+    """The same by name."""
+    cut = _cut_links(_reports(survey, certificate), certificate)
+    return [(certificate.names[one], certificate.names[other]) for one, other in listed(cut)]
 
 
 def _exposed_sites(certificate: Certificate, up: int, cut: Pairs) -> list[str]:

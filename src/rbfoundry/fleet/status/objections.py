@@ -13,8 +13,8 @@ from rbfoundry.controller.group import Group, Keys
 from rbfoundry.controller.queries import Report
 from rbfoundry.controller.streams.epochs import Epoch
 from rbfoundry.core.protocol import mask
-from rbfoundry.fleet.status.assessment import assess, possible_epochs
-from rbfoundry.fleet.status.exposed import faults_in, may_be_away
+from rbfoundry.fleet.status.assessment import assess, detours, possible_epochs
+from rbfoundry.fleet.status.exposed import faults_in, may_be_away, needs_links
 from rbfoundry.fleet.status.survey import Survey, survey_all
 
 _OR_OFFLINE = "or go on regardless with --offline"
@@ -34,8 +34,9 @@ class Heard(NamedTuple):
     drained: tuple[Drained, ...] = ()  # unchecked
     absent: tuple[str, ...] = ()  # those that have shown no key, or that by their own word reach no quorum
     unwell: tuple[str, ...] = ()  # those that are not up by their own word, since a liar may accuse any
-    files: Mapping[str, int] = {}  # the epoch of the files that each has last read, if it says
+    files: Mapping[str, int] = {}  # the epoch of the files that each has started with, if it says
     cuts: tuple[tuple[str, str], ...] = ()  # in both orders, two that each say the other is out of reach
+    detours: tuple[tuple[str, str], ...] = ()  # the ends of each link that the controllers go round
 
 
 Ask = Callable[[Sequence[Group], Keys], dict[str, Heard]]
@@ -71,8 +72,9 @@ def _heard(survey: Survey) -> Heard:
         tuple(survey.drained),
         tuple(absent),
         tuple(unwell),
-        {name: report.files_epoch for name, report in reports.items()},
+        {name: report.started_epoch or report.files_epoch for name, report in reports.items()},
         tuple(sorted(pair for pair in lost if pair[::-1] in lost)),
+        tuple(pair for one in possible_epochs(survey) for pair in detours(survey, one)),
     )
 
 
@@ -169,6 +171,11 @@ def _against_stopping(heard: Heard, coming: Group, before: Group, first_open: in
                 f"{', '.join(stopped)} would stop while epoch {epoch.number} also lacks {', '.join(others)}, "
                 "which is more than it survives. Replace a dead controller first, or wait until all are up "
                 f"and the earlier epochs have closed, {_OR_OFFLINE}"
+            )
+        if cut := needs_links(epoch, faults, heard.detours):
+            return (
+                f"{', '.join(stopped)} would stop while the link between {' and '.join(cut[0])} is down, "
+                f"which is more than it survives. Repair that link first, {_OR_OFFLINE}"
             )
     return ""
 
