@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rbfoundry.controller.bundle import Bundle, Proof
 from rbfoundry.controller.certificates.certificate import Certificate
 from rbfoundry.controller.certificates.changes import UnsafeChange, check_changes_since, check_pair
 from rbfoundry.controller.certificates.locked_keys import StoredKeys
@@ -18,38 +17,21 @@ from rbfoundry.controller.group import Keys, make_group
 from rbfoundry.controller.upgrade.groups import is_current, key_sets
 from rbfoundry.controller.upgrade.sealing import digest_to_sign
 from rbfoundry.core.errors import InputError
-from rbfoundry.core.model import Model
 from rbfoundry.core.protocol import mask
-from rbfoundry.explain.answers import question_in_words
-from rbfoundry.explain.words import counted
 from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.node_options import Options, prefixes
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout import epochs, installed
-from rbfoundry.fleet.rollout.differences import cautions, differences, in_the_roster, over_limits
+from rbfoundry.fleet.rollout.differences import cautions, differences, in_the_roster
 from rbfoundry.fleet.rollout.epochs import Roster, Signer
-from rbfoundry.fleet.rollout.orders import Earlier, Orders
-from rbfoundry.fleet.rollout.present import has_retired, how_to_copy_back, require_unsigned, standing_orders
-from rbfoundry.fleet.rollout.records import EpochRecord, Provenance, record_of
+from rbfoundry.fleet.rollout.orders import Orders
+from rbfoundry.fleet.rollout.present import has_retired, require_unsigned, standing_orders
+from rbfoundry.fleet.rollout.protocols import Choice, Protocols, hints
+from rbfoundry.fleet.rollout.records import EpochRecord, record_of
+from rbfoundry.fleet.rollout.renewing import MustFollow, keys_due, keys_left, may_restart
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import EARLIER_FILES
-from rbfoundry.fleet.status.exposed import may_be_away
-
-_LIVE_RUNS = {
-    "not run": "it has had no live run",
-    "inconclusive": "its live run is inconclusive",
-    "violated": "its live run violated a property",
-}
-
-
-class Choice(NamedTuple):
-    """What an epoch is to run."""
-
-    bundle: Bundle
-    provenance: Provenance | None
-    is_pinned: bool = False
-    is_winner: bool = False  # or else an earlier epoch has run it
 
 
 class NextEpoch(NamedTuple):
@@ -72,10 +54,6 @@ class NextEpoch(NamedTuple):
         )
 
 
-class MustFollow(InputError):
-    """The next epoch is safe only after one that no run has reported yet."""
-
-
 class Decider:
     """`trust` asks the ledger about a key, as it stands now."""
 
@@ -87,11 +65,10 @@ class Decider:
         trust: Callable[[str], Trust],
         status_key: StoredKeys,
     ) -> None:
-        self._folder, self._signer, self._provers, self._trust = folder, signer, provers, trust
-        self.roster_of = cache(epochs.roster_of)
-        self.bundle_of = cache(lambda epoch: epochs.bundle_of(epoch, self.roster_of(epoch)))
+        self._folder, self._signer, self._provers = folder, signer, provers
+        self.protocols = Protocols(folder, signer, provers, trust)
         self._archive_in = cache(partial(epochs.archive_in, folder))
-        self.signed_after = cache(lambda epoch: epochs.continued(self.roster_of(epoch), signer))
+        self.signed_after = cache(lambda epoch: epochs.continued(self.protocols.roster_of(epoch), signer))
         self.status_key = Keys.generate(status_key.member) if self._is_retired(status_key) else status_key
 
     def _is_retired(self, status_key: StoredKeys) -> bool:
@@ -103,9 +80,6 @@ class Decider:
                     return True
         return False
 
-    def trusts(self, bundle: Bundle) -> set[Trust]:
-        return set(map(self._trust, {proof.key for proof in bundle.proofs}))
-
     def decide(self, result: Result, orders: Orders) -> NextEpoch | str:
         """A group that needs no epoch gets hints. Raises InputError if it needs one that it cannot have."""
         group = result.group
@@ -113,14 +87,14 @@ class Decider:
         if not running:
             if orders.close or orders.roll_back is not None:
                 raise InputError(f"it has no epoch to {'close' if orders.close else 'go back to'}")
-            return self._next(group, None, self._winner(result, ""), orders, [])
-        written, _ = self._read(running[-1], orders.renew)
+            return self._next(group, None, self.protocols.winner(result, ""), orders, [])
+        written, _ = self.protocols.read(running[-1], orders.renew)
         before = self.signed_after(running[-1])
         if is_behind := before.epoch > written.epoch:
             running = running[-1:]  # Whatever it has left unreported is out of date.
-        record, home = standing_orders(self._folder, before), self._home_of(before, before.epoch)
-        roster, bundle = self._read(home or running[-1], any_key=True)
-        trusts = self.trusts(bundle) if home else set[Trust]()
+        record, home = standing_orders(self._folder, before), self.protocols.home_of(before, before.epoch)
+        roster, bundle = self.protocols.read(home or running[-1], any_key=True)
+        trusts = self.protocols.trusts(bundle) if home else set[Trust]()
         reasons = list(
             differences(group, before, bundle, trusts, self._provers)
             if home
@@ -133,13 +107,13 @@ class Decider:
         choice, put_back = Choice(bundle, record_of(self._folder, roster).provenance, record.is_pinned), None
         # A protocol that was put back is the previous one, so that the same order cannot undo itself.
         if orders.roll_back is not None and not (orders.roll_back == "previous" and record.is_pinned):
-            put_back = self._earlier(group, orders.roll_back, before)
+            put_back = self.protocols.earlier(group, orders.roll_back, before)
         if put_back:
             choice = put_back[1]
             reasons.append(f"it goes back to the protocol of epoch {put_back[0]}")
         if running[1:] and is_current(before) and before.certificate.force:  # by a run that was cut short
             orders = replace(orders, close=False)
-        due = _keys_due(before, record, orders, running)
+        due = keys_due(before, record, orders, running)
         # A step of a renewal that no run has reported is reported, and not followed by the next.
         is_renewing = bool(due) and (orders.renew_keys or orders.continue_keys)
         is_renewing &= not (record.keys_due and running[1:])
@@ -160,19 +134,19 @@ class Decider:
         if not (reasons or others or is_renewing or orders.new_keys or (orders.renew_keys and not due)):
             if is_current(before):
                 _require_runnable(before.certificate)
-            return joined([*rises, *_hints(result, before, choice, trusts, len(due), orders)])
+            return joined([*rises, *hints(result, before, choice, trusts, len(due), orders)])
         if not (is_current(before) or orders.upgrade):
             raise InputError(joined([*reasons, *others, f"{EARLIER_FILES}, so it needs --upgrade"]))
         may_stay = (record.is_pinned or orders.roll_back is not None) and not orders.renew
         if isinstance(before, Certified) and not (home or put_back) and (may_stay or not reasons):
-            choice = self._found_again(result, before)._replace(is_pinned=may_stay)
+            choice = self.protocols.found_again(result, before)._replace(is_pinned=may_stay)
         elif orders.roll_back is not None and not put_back:
             try:
-                choice = choice._replace(bundle=self._proved_for(group, bundle), is_pinned=True)
+                choice = choice._replace(bundle=self.protocols.proved_for(group, bundle), is_pinned=True)
             except InputError as error:
                 raise InputError(f"--roll-back leaves it with its present protocol, but {error}") from None
         elif reasons and not put_back:
-            choice = self._serving(result, choice if may_stay else None, joined([*reasons, *others]))
+            choice = self.protocols.serving(result, choice if may_stay else None, joined([*reasons, *others]))
         reasons += others
         if is_renewing and isinstance(before, Certified):
             epoch = self._renewing(group, before, choice, orders, reasons, due)
@@ -187,7 +161,7 @@ class Decider:
             notes = cautions(reported or before.certificate, before.certificate, epoch.roster.certificate)
             epoch = epoch._replace(why=joined([epoch.why, *notes]))
         left = tuple(key for key in due if key in epoch.roster.certificate.index)
-        progress = [_keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
+        progress = [keys_left(len(left)) if left else "all its keys are renewed now"] * bool(due)
         return epoch._replace(
             before=before,
             needs_all_up=needs_all_up,
@@ -210,93 +184,6 @@ class Decider:
             f"{self._folder / before.name / epochs.ARCHIVE} from their data folders with `rbfoundry archive`"
         )
 
-    def _serving(self, result: Result, pinned: Choice | None, why: str) -> Choice:
-        with suppress(InputError):
-            if pinned:
-                return pinned._replace(bundle=self._proved_for(result.group, pinned.bundle))
-        return self._winner(result, why)
-
-    def _winner(self, result: Result, why: str) -> Choice:
-        """It is proved once more before it is signed. A dry run takes the ledger's word."""
-        group, winner, request = result.group, result.winner, result.request
-        if result.live != "confirmed" or request is None:
-            lack = _LIVE_RUNS[result.live] if result.proofs else "it has no protocol"
-            lack += " that would serve instead" * bool(why and not result.proofs)
-            raise InputError(f"{why}, but {lack}" if why else lack)
-        if any(proof.live and proof.live.is_outdated for proof in result.proofs):
-            raise InputError("its protocol's live run is from an earlier release; ask again")
-        if group.network:
-            prove = None if self._signer.stands_for else self._provers.plans
-            bundle = installed.bundle_of(result.plans, group.network, prove)
-        elif winner and self._signer.stands_for:
-            proofs = (Proof(one.fault, one.key, winner.messages, one.steps) for one in winner.proofs)
-            order = [model.fault for model in _models(group)]
-            proofs_in_order = sorted(proofs, key=lambda proof: order.index(proof.fault))
-            bundle = Bundle(winner.source, len(group.roster), tuple(proofs_in_order))
-        else:
-            bundle = self._provers.protocol(winner.source if winner else "", _models(group))
-        asked = request.id, request.engineer, request.submitted, question_in_words(request.question)
-        return Choice(bundle, Provenance(*asked, result.proofs), is_winner=True)
-
-    def _found_again(self, result: Result, before: Certified) -> Choice:
-        """The protocol of the latest certificate, which no epoch in the folder has."""
-        with suppress(InputError):
-            if (choice := self._winner(result, "")).bundle.digest == before.certificate.bundle:
-                return choice
-        raise InputError(
-            f"this key has signed its epoch {before.epoch}, whose protocol the folder lacks. First "
-            f"{how_to_copy_back(self._folder, before.chain)}. Or give it another with --renew-protocol"
-        )
-
-    def _digest_at(self, before: Roster, number: int) -> bytes | None:
-        """That of an epoch's bundle, if the certificates or the folder know it."""
-        if isinstance(before, Certified) and (signed := before.chain.get(number)) and signed.bundle:
-            return signed.bundle
-        epoch = self._folder / before.name / f"epoch-{number}"
-        return self.bundle_of(epoch).digest if epoch.exists() else None
-
-    def _home_of(self, before: Roster, number: int) -> Path | None:
-        """That epoch's folder, or if it is lost, the latest one with the same bundle."""
-        written = {epochs.number_of(epoch): epoch for epoch in epochs.epochs_of(self._folder, before.name)}
-        digest = self._digest_at(before, number)
-        alike = (written[one] for one in reversed(written) if self._digest_at(before, one) == digest)
-        return written.get(number) or next(alike, None)
-
-    def _earlier(self, group: Group, wanted: Earlier, before: Roster) -> tuple[int, Choice] | None:
-        """None if the group runs that protocol already, or has never run another."""
-        numbers = set(map(epochs.number_of, epochs.epochs_of(self._folder, before.name)))
-        numbers |= {one.number for one in before.chain} if isinstance(before, Certified) else set()
-        if wanted != "previous" and wanted not in numbers:
-            raise InputError(f"its folder has no epoch {wanted} to go back to")
-        for number in sorted(numbers, reverse=True) if wanted == "previous" else [wanted]:
-            if self._digest_at(before, number) != self._digest_at(before, before.epoch):
-                if not (home := self._home_of(before, number)):
-                    raise InputError(f"its folder has no epoch {number} to go back to")
-                roster, bundle = self._read(home, any_key=False)
-                try:
-                    bundle = self._proved_for(group, bundle)
-                except InputError as error:
-                    raise InputError(f"it cannot go back to epoch {number}: {error}") from None
-                return number, Choice(bundle, record_of(self._folder, roster).provenance, is_pinned=True)
-        return None
-
-    def _proved_for(self, group: Group, bundle: Bundle) -> Bundle:
-        """An earlier epoch's protocol, for the group as it is now. Raises InputError unless it serves."""
-        if "doubted" in self.trusts(bundle):
-            raise InputError("that protocol was disputed or withdrawn")
-        if bundle.n != len(group.roster):
-            raise InputError(f"that protocol is for {bundle.n} controllers, and it has {len(group.roster)}")
-        if why := next(over_limits(group, bundle), None):
-            raise InputError(why)
-        if network := group.network:
-            proven = self._provers.plans(installed.as_nodes(bundle, network), network)
-            if {proof.key for proof in proven.proofs} != {proof.key for proof in bundle.proofs}:
-                raise InputError(f"those plans have had no live run under {group.fault} on today's sites")
-            return installed.as_members(proven)
-        if set(_models(group)) != {Model.parse(bundle.n, proof.fault) for proof in bundle.proofs}:
-            raise InputError(f"its fault model is now {group.fault}")
-        return self._provers.protocol(bundle.source, _models(group))
-
     def _renewing(
         self,
         group: Group,
@@ -310,7 +197,7 @@ class Decider:
         staying = {member.name for member in group.roster}
         names = [one.name for one in before.certificate.members if one.key in due and one.name in staying]
         away = [name for name in before.names if name not in staying or name in orders.new_keys]
-        batch = _may_restart(before.certificate, away, names)
+        batch = may_restart(before.certificate, away, names)
         while batch[1:]:
             with suppress(UnsafeChange):
                 return self._next(group, before, choice, orders, reasons, batch)
@@ -374,24 +261,6 @@ class Decider:
             reasons = [*reasons, f"its {epochs.ARCHIVE} is not here, so a new or emptied controller lacks it"]
         return NextEpoch(roster, keys, choice, joined(reasons), options=group.options)
 
-    def _read(self, epoch: Path, any_key: bool) -> tuple[Roster, Bundle]:
-        roster = self.roster_of(epoch)
-        if (roster.name, f"epoch-{roster.epoch}") != (epoch.parent.name, epoch.name):
-            raise InputError(
-                f"{epoch} holds epoch {roster.epoch} of the group {roster.name}, and running controllers "
-                "keep their group's name and its epochs' numbers; restore the names"
-            )
-        if roster.foundry != self._signer.public and not any_key:
-            raise InputError(
-                f"{epoch} was signed with another key; "
-                "name that one with --key, or move to this one with --renew-protocol"
-            )
-        return roster, self.bundle_of(epoch)
-
-
-def _models(group: Group) -> tuple[Model, ...]:
-    return tuple(Model.parse(len(group.roster), one) for one in group.faults)
-
 
 def _ordered(before: Roster, orders: Orders) -> Iterator[str]:
     """The reasons for a new epoch that need no other protocol, apart from new keys and the archive."""
@@ -405,61 +274,6 @@ def _is_gone(roster: Roster, name: str) -> bool:
         return False
     keys = {one.key for each in roster.chain for one in each.members if one.name == name}
     return bool(keys) and keys <= roster.chain.gone()
-
-
-def _keys_due(before: Roster, record: EpochRecord, orders: Orders, running: list[Path]) -> tuple[bytes, ...]:
-    """Those that have been due longest come first."""
-    if not isinstance(before, Certified):  # Its first certificate has new keys for all.
-        return ()
-    present = before.certificate
-    due = tuple(key for key in record.keys_due if key in present.index)
-    if not (orders.renew_keys and due and running[1:]):
-        return tuple(dict.fromkeys(due + present.keys * orders.renew_keys))
-    # The run that was cut short may have had the same order, and then it has made all those keys due.
-    earlier = before.chain.get(before.epoch - 1) or present
-    if any(key in present.index and key not in due for key in earlier.keys):
-        raise MustFollow(f"a run that was cut short wrote {running[-1]}. Copy it out, and then run again")
-    return due
-
-
-def _may_restart(certificate: Certificate, away: list[str], names: list[str]) -> list[str]:
-    """The first of `names` that can be restarted with new keys while a quorum runs on."""
-    batch: list[str] = []
-    for name in names:
-        if may_be_away(certificate, {*away, *batch, name}):
-            batch.append(name)
-    return batch
-
-
-def _keys_left(count: int) -> str:
-    return f"it still trusts {counted(count, 'old key')}, so go on with --continue-keys once all are up"
-
-
-def _hints(
-    result: Result, before: Roster, running: Choice, trusts: set[Trust], keys_due: int, orders: Orders
-) -> Iterator[str]:
-    winner, proofs = result.winner, running.bundle.proofs
-    if "unknown" in trusts:
-        yield "this ledger has no proof of its protocol, so it was proved again"
-    if keys_due:
-        yield _keys_left(keys_due)
-    if orders.roll_back == "previous" and running.is_pinned:
-        yield "its protocol has been put back already, so name an epoch to go to another"
-    elif orders.roll_back == "previous":
-        yield "it has run no other protocol"
-    elif orders.roll_back is not None:
-        yield f"it runs the protocol of epoch {orders.roll_back} already"
-    elif running.is_pinned:
-        yield "it keeps the protocol that was put back, until you pass --renew-protocol"
-    elif winner and result.preference == "fastest" and winner.steps < max(one.steps or 0 for one in proofs):
-        yield f"--renew-protocol would move it to {winner.steps} steps and {winner.messages} messages"
-    elif winner and winner.messages < proofs[0].messages:
-        yield f"--renew-protocol would move it to {winner.messages} messages"
-    elif winner and {one.key for one in winner.proofs} != {one.key for one in proofs}:
-        key = proofs[0].key[:12]
-        yield f"it keeps its earlier protocol, with the key {key}, as the winner is no cheaper"
-    if not is_current(before):
-        yield f"{EARLIER_FILES}, until you pass --upgrade"
 
 
 def _require_continuity(running: list[Path], before: Certified, roster: Certified) -> None:

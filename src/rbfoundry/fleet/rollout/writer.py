@@ -23,11 +23,12 @@ from rbfoundry.fleet.answers.results import Result
 from rbfoundry.fleet.inventory.addresses import file_name
 from rbfoundry.fleet.inventory.reader import Group
 from rbfoundry.fleet.rollout import epochs, installed, locking
-from rbfoundry.fleet.rollout.deciding import Decider, MustFollow, NextEpoch, joined
+from rbfoundry.fleet.rollout.deciding import Decider, NextEpoch, joined
 from rbfoundry.fleet.rollout.differences import DOUBTED, relies_on_signatures
 from rbfoundry.fleet.rollout.epochs import Roster, Signer
 from rbfoundry.fleet.rollout.orders import Orders
 from rbfoundry.fleet.rollout.records import Applied, State, Step, logged, with_head, write_record
+from rbfoundry.fleet.rollout.renewing import MustFollow
 from rbfoundry.fleet.rollout.trust import Provers, Trust
 from rbfoundry.fleet.status.credential import STATUS_KEY, key_for, write_credential
 from rbfoundry.fleet.status.objections import Heard, against_first, against_next, staleness
@@ -66,7 +67,7 @@ class Rollout:
         self._ask, self._on_progress = ask, on_progress
         self._trust = cache(trust)  # Hundreds of groups share a few dozen keys.
         self._decider = Decider(folder, signer, provers, self._trust, key_for(folder))
-        self._status_key, self._roster_of = self._decider.status_key, self._decider.roster_of
+        self._status_key, self._roster_of = self._decider.status_key, self._decider.protocols.roster_of
         self._told: list[Path] = []
 
     def decide(
@@ -172,7 +173,7 @@ class Rollout:
         """What an epoch runs, which need not be the best protocol known."""
         with suppress(InputError):  # Its group has been told so.
             if epoch:
-                return self._decider.bundle_of(epoch)
+                return self._decider.protocols.bundle_of(epoch)
         return None
 
     def _standing(self, group: Group, coming: NextEpoch | None = None, hints: str = "") -> Change:
@@ -222,7 +223,7 @@ class Rollout:
     def _doubt_of(self, name: str) -> str:
         """A group that gets no new epoch runs on, whatever has become of its protocol."""
         for epoch in epochs.in_service(self.folder, name):
-            if (bundle := self.deployed(epoch)) and "doubted" in self._decider.trusts(bundle):
+            if (bundle := self.deployed(epoch)) and "doubted" in self._decider.protocols.trusts(bundle):
                 return DOUBTED
         return ""
 
@@ -250,7 +251,7 @@ class Rollout:
         held = {
             group: "its new protocol has just been disputed or withdrawn, or awaits a new proof; run again"
             for group, epoch in coming.items()
-            for trusts in [self._decider.trusts(epoch.choice.bundle)]
+            for trusts in [self._decider.protocols.trusts(epoch.choice.bundle)]
             if "doubted" in trusts or (epoch.choice.is_winner and "unknown" in trusts)
         }
         held |= against
