@@ -35,3 +35,9 @@ The last two rows are known issues, and the second design is the fix that is lef
 **A plain restart can still fail.** Both ends dial after a start, and one connection may end before its first word. If the command's slot is still open, its votes have gone to a process that nobody can name. On a loaded machine the command then came as `replayed` in 2 of 6 runs. Sending no batch before a peer's first status made all 6 runs that ended pass. But it crashed 46 of 600 seeds, probably on votes that were owed to an idle link, and changed the staging of three cases. It was taken out, and is worth finishing.
 
 A command in doubt waits at most three seconds for witnesses, once for each start, and so do later broadcasts of its lane at that member. The timer chooses only between waiting and `replayed`, which is never false.
+
+## Where one member is a quorum
+
+Two testings saw a reader with a position get new broadcasts as `replayed`. In 1,500 seeds of a pair, about 25 did. In each, the reader's folder had been restored, or the origin was new or emptied and had signed alone, before it met the reader's process. Plain restarts and cuts gave none.
+
+A member could take every stream for new that its partner's first answer lacked. That holds only while no more than one of the two has forgotten anything, and otherwise repeats a `delivery`, whereas `replayed` is never false. It was not built.

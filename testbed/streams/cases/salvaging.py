@@ -266,3 +266,20 @@ def a_slow_survivor_is_waited_for():
     world.send("a", wait=15 * A_WHILE)
     assert {world.who_has(call.payload) for call in calls} == {"abcdef"}
     assert not any(map(world.missed, "abef"))
+
+
+def a_removed_survivor_owes_no_stream_that_it_has_deleted():
+    """Nothing is left that would show the others how far a's first stream went."""
+    world = World.running("liar-4", **CRAMPED)
+    world.crash("b")
+    for _ in range(2):
+        world.restart("a")
+        calls = [world.send("a", SHARE // 4, wait=0.5) for _ in range(12)]
+    world.run(A_WHILE)
+    world.kill("cd")
+    world.start("b")
+    _force(world)
+    world.run(A_WHILE)
+    world.change("befg", via="b")
+    world.run(6 * A_WHILE)
+    assert world["a"].run.exited and world.who_has(calls[-1].payload) == "abcdefg"

@@ -181,4 +181,6 @@ add("3 an origin signs though it cannot delete", "a_slow_member_is_waited_for_th
     SIGNING + "_may_sign", "row.lane.is_pinned", "False")
 add("a batch names any number of processes", "a_batch_that_names_processes_without_end_convicts_its_origin",
     "batches:check_body", "> _MOST_NAMED", "< 0")
+add("9 a removed survivor owes what it has deleted", "a_removed_survivor_owes_no_stream_that_it_has_deleted",
+    CHANGING + "_debt", "row.at.low < row.at.count", "True")
 # fmt: on

@@ -192,11 +192,8 @@ class Changing:
             count = min(count, row.at.count) if epoch < context.folder.forgotten else count
             count = min(count, max(row.firm, row.at.signed)) if row.at.loose else count
             return count if context.me in context.epochs[epoch].bits else min(count, row.at.stable)
-        if (
-            context.me not in context.entered.bits
-            and context.me in context.survivors
-            and epoch < context.forced
-        ):
+        is_leaving = context.me not in context.entered.bits and context.me in context.survivors
+        if is_leaving and epoch < context.forced and row.at.low < row.at.count:
             return min(count, row.at.count)
         earlier = (each for each in context.open_epochs() if each.number < context.entered.number)
         if context.trusted and all(peer.answered for each in earlier for peer in each.bits):
