@@ -11,6 +11,7 @@ from rbfoundry.controller.storage.redo import CAPACITY
 from rbfoundry.controller.storage.seal import fingerprint
 from rbfoundry.controller.streams.rows import FOLDER
 from rbfoundry.controller.streams.starting.opening import has_run_on
+from rbfoundry.system.blocks import set_aside
 from tests.controller.runtime.rig import Rig, numbered
 
 
@@ -19,6 +20,13 @@ def folder(tmp_path):
     (folder := tmp_path / "data").mkdir()
     (folder / DATABASE).write_text("old")
     return folder
+
+
+@pytest.fixture
+def keeps_blocks(tmp_path):
+    with (tmp_path / "probe").open("wb") as file:
+        if not (set_aside(file.fileno(), 0, 4096) and os.fstat(file.fileno()).st_blocks >= 8):
+            pytest.skip("this file system sets no block aside")
 
 
 def test_a_restore_that_keeps_times_changes_the_fingerprint(folder, tmp_path):
@@ -63,13 +71,23 @@ async def test_a_backup_from_within_a_run_that_was_then_stopped_is_seen_to_be_a_
             assert has_run_on(disk, fingerprint(tmp_path / "b"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-in-place-is-trusted.md")
+@pytest.mark.usefixtures("keeps_blocks")
 def test_a_backup_from_within_a_run_that_was_then_killed_is_seen_to_be_a_copy(folder, tmp_path):
     before = fingerprint(folder)
     shutil.copytree(folder, tmp_path / "backup")
     (folder / DATABASE).write_text("new")
     shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
     assert fingerprint(folder) != before
+
+
+@pytest.mark.usefixtures("keeps_blocks")
+def test_the_seal_of_an_earlier_release_gets_its_block_and_stays_the_same(folder, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("rbfoundry.controller.storage.seal.set_aside", lambda *_: False)
+        before = fingerprint(folder)
+        assert fingerprint(folder) == before
+    assert fingerprint(folder) == fingerprint(folder) == before
+    assert [seal.stat().st_blocks > 0 for seal in folder.glob("seal-*")] == [True]
 
 
 def test_a_backup_that_is_copied_over_a_killed_runs_files_opens_as_it_was(tmp_path):

@@ -4,7 +4,6 @@ An election writes a promise and one entry, and applies that entry. The first tw
 time, and the state is held in memory. A file system that copies on write ignores blocks that were set aside.
 """
 
-import ctypes
 import errno
 import os
 from collections.abc import Mapping
@@ -12,13 +11,11 @@ from pathlib import Path
 
 from rbfoundry.ledger.state import Table, Transaction
 from rbfoundry.ledger.storage.folder import PROMISE_FILE, floor_record
+from rbfoundry.system.blocks import set_aside
 from rbfoundry.system.durable import write_file
 
 AHEAD_BYTES = 2 << 20
 """Of the log. That covers the commands which are on their way when the disk fills, unless they are large."""
-_KEEP_SIZE = 1
-_fallocate = ctypes.CDLL(None).fallocate
-_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long
 
 
 def is_full(error: OSError) -> bool:
@@ -27,7 +24,7 @@ def is_full(error: OSError) -> bool:
 
 def allocate_ahead(descriptor: int, end: int) -> bool:
     """Set aside the blocks after a file's `end`, and leave its length as it is. Returns whether it could."""
-    return not _fallocate(descriptor, _KEEP_SIZE, end, AHEAD_BYTES)
+    return set_aside(descriptor, end, AHEAD_BYTES)
 
 
 def prepare_promise(folder: Path) -> None:
