@@ -1,6 +1,6 @@
 # A folder restored with `cp -a` passes for sound, and a later setting is outranked
 
-Status: fixed for the outranked setting; a backup from within a run that was then killed still passes for an image
+Status: fixed
 
 Rank 1. Found in the testing of the fixes to controllers' starts and clients, by reading the code, and shown on real processes. Release 0.6.0 has it too, and even confirms the later setting.
 
@@ -10,8 +10,8 @@ After `cp -r` it waits, and the later setting wins. The manual says that such a 
 
 **Cause.** `seal.fingerprint` uses the seal's `st_mtime_ns`, which `cp -a` restores. It used `st_ctime_ns`, which shows this copy, but which a harmless `chown` changes too.
 
-**Fix.** The seal gets a new name at each start and at each clean stop, so a restore in place leaves two. A backup from within a run that was then killed still looks like an image, but it has that run's number, so its versions are right.
+**Fix.** The seal gets a new name at each start and at each clean stop, so a restore in place leaves two.
 
-**What is left.** Such a restore leaves what a crash at the time of the backup and a `chown -R` would leave, and that folder must send. Counting a `chown` as a copy would show it, but a service manager that sets the owner at each start would then make every folder blank. Renaming the seal while the member runs would make live backups fail. An image is within the promises, so this is a choice of the design.
+**A backup from within a run that was then killed** has the seal's last name. Counting a `chown` as a copy would show it, but a service manager that sets the owner at each start would then make every folder blank. Renaming the seal while the member runs would make live backups fail. So the empty seal now has one block set aside beyond its end. Writing the file anew frees that block, and a change of owner does not. This was tried on ext4. A file system that sets no block aside, or a tool that skips the unchanged seal and writes the database in place, leaves a disk image, which is within the promises.
 
-**Test.** `tests/controller/runtime/test_restore_in_place.py`, in which the killed run is expected to fail.
+**Test.** `tests/controller/runtime/test_restore_in_place.py`.

@@ -36,4 +36,4 @@ They were compared by reasoning, and none was built.
 ## What remains
 
 - An archive of 0.8.0 has no checksum and no seal. It can still be signed as a first archive, if any of its origins is a member. Only the folders' comparison guards it.
-- A member that has the last archived broadcast of every lane is taken to be level. If it was cut off while it caught up on a lane that all others had pruned whole, it reports nothing for that lane.
+- A wholly pruned lane and a conversion without the file were [settled later](last-gaps-in-changes.md).

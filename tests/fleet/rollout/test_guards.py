@@ -215,14 +215,8 @@ def test_a_controller_that_has_missed_its_restart_is_not_told_to_reload(roll, no
     assert steps == dict.fromkeys(["n1", "n2", "n3", "n4"], "reload") | {"n5": "restart"}
 
 
-@pytest.mark.parametrize(
-    ("release", "heard", "why"),
-    [
-        ("0.7.0", Heard(stale="a has epoch 5"), "a has epoch 5"),
-        ("0.5.0", Heard(taken=("127.9.1.1:7600",)), "in a group that the rollout lacks"),
-    ],
-)
-def test_a_restored_folder_does_not_upgrade_a_group_a_second_time(roll, tmp_path, release, heard, why):
+def earlier_rollout(tmp_path, release):
+    """With an empty archive. Returns its inventory."""
     with tarfile.open(FIXTURES / f"{release}.tar.xz") as recording:
         recording.extractall(tmp_path / "old", filter="data")
     old = epochs.roster_of(tmp_path / "old")
@@ -232,7 +226,35 @@ def test_a_restored_folder_does_not_upgrade_a_group_a_second_time(roll, tmp_path
     if release == "0.7.0":
         shutil.copy(tmp_path / "old/now/operator.key", home.parents[1])
     run("archive", home.parents[1] / epochs.ARCHIVE, home / "group.json", "--empty")
-    lines = [f"group,{name},1 liar,99,127.9.1.{host}" for host, name in enumerate(old.names, 1)]
+    return [f"group,{name},1 liar,99,127.9.1.{host}" for host, name in enumerate(old.names, 1)]
+
+
+def test_a_rollout_goes_on_from_an_archive_that_keys_has_signed_in_the_place_of_a_wrong_one(roll, tmp_path):
+    lines, group = earlier_rollout(tmp_path, "0.7.0"), tmp_path / "out/group"
+    order = {"upgrade": True, "renew": ["all"], "key": "another.key"}
+    assert roll(lines, "bracha", **order)["group"][:2] == ("changed", "epoch-4")
+    (group / epochs.ARCHIVE).unlink()
+    before = group / "epoch-3/a/group.json"
+    run("archive", group / epochs.ARCHIVE, before, f"a={tmp_path}/old/level/a")
+    options = "--operator", tmp_path / "another.key", "--archive", group / epochs.ARCHIVE
+    run("keys", tmp_path / "scratch", "--after", before, "--discard", *options)
+    assert roll(lines, "bracha", **order)["group"][:2] == ("changed", "epoch-6")
+    assert (
+        epochs.roster_of(group / "epoch-6").certificate.archive
+        == epochs.archive_in(group.parent, "group").digest
+    )
+    assert (group / "epoch-6/a" / epochs.ARCHIVE).exists()
+
+
+@pytest.mark.parametrize(
+    ("release", "heard", "why"),
+    [
+        ("0.7.0", Heard(stale="a has epoch 5"), "a has epoch 5"),
+        ("0.5.0", Heard(taken=("127.9.1.1:7600",)), "in a group that the rollout lacks"),
+    ],
+)
+def test_a_restored_folder_does_not_upgrade_a_group_a_second_time(roll, tmp_path, release, heard, why):
+    lines = earlier_rollout(tmp_path, release)
     for said, state in (heard, "blocked"), (Heard(unheard="all are silent"), "changed"):
         roll.ask = lambda *_, said=said: {"group": said}
         done = roll(lines, "bracha", upgrade=True, renew=["all"], key="another.key")["group"]

@@ -21,7 +21,7 @@ from rbfoundry.controller.upgrade.contents import LAST_EARLIER_FORMAT, check_gro
 from rbfoundry.controller.upgrade.database import read_only
 from rbfoundry.controller.upgrade.drafts import guarding, open_draft, replacing_database
 from rbfoundry.controller.upgrade.logs import Contents, Record
-from rbfoundry.controller.upgrade.sealing import check_source, sources_in
+from rbfoundry.controller.upgrade.sealing import SIGN_INSTEAD, check_source, sources_in
 from rbfoundry.controller.upgrade.taking import archived, committing, compare, is_level, note_tally, take
 from rbfoundry.core.errors import InputError
 
@@ -139,7 +139,7 @@ def _check_log(contents: Contents, folder: Path, file: ArchiveFile) -> None:
         raise InputError(
             f"{folder} and {file.path} give different payloads to {delivered.contradicted:,} broadcasts, so "
             "one of them is damaged, and the folder has not been changed. Make the archive again from as "
-            "many folders as you can, and sign it with `rbfoundry keys --discard`"
+            f"many folders as you can, and {SIGN_INSTEAD}"
         )
     if beyond := delivered.beyond + compare(file, contents.undelivered(), in_order=False).beyond:
         raise InputError(

@@ -8,6 +8,10 @@ from rbfoundry.controller.upgrade.archive_file import SEAL_BYTES, ArchiveFile, S
 from rbfoundry.controller.upgrade.groups import EarlierGroup, key_sets
 from rbfoundry.core.errors import InputError
 
+SIGN_INSTEAD = (
+    "sign it with `rbfoundry keys --discard`. For a rollout, see 'A wrong archive' in docs/rollout.md"
+)
+
 
 def source_of(group: Group | EarlierGroup) -> Source:
     if isinstance(group, Group):
@@ -56,5 +60,5 @@ def check_source(file: ArchiveFile, chain: Chain) -> None:
     if (source := file.header.source) and source not in sources_in(chain):
         raise InputError(
             f"{file.path} was made for another group's file, of epoch {source.epoch} of {source.name}. "
-            "Make this group's archive, and sign it with `rbfoundry keys --discard`"
+            f"Make this group's archive, and {SIGN_INSTEAD}"
         )

@@ -123,7 +123,7 @@ def command(
     members are that file's nodes.
     """
     last = load_any_group(after) if after else None
-    if not isinstance(last, Group) and (close or closing or gone or new_operator or discard):
+    if not isinstance(last, Group) and (close or closing or gone or new_operator or (discard and not last)):
         raise InputError(
             "--close, --closing, --gone, --new-operator and --discard need --after with a group file of "
             "rbfoundry 0.6.0 or later"
