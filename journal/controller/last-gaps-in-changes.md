@@ -36,5 +36,6 @@ This one stays. The image has a command that its program has not read. Whether t
 | Option | Why not |
 |---|---|
 | Unread commands are `replayed` after every start | A command that waits over a plain restart would be lost to its program |
-| A second receipt when a command is read, with a wait for a quorum | Sound, but a logged command could not be read without a quorum, and each reader would add a round trip and two syncs |
-| The same without the wait | It leaves a window, so the promise would still not hold |
+| A second receipt when a command is read, with a wait for a quorum | It narrows the window to commands that lie in the socket, but a logged command could not be read without a quorum, and each reader would add a round trip and two syncs |
+
+No rule closes that window. Take the moment after a command has entered the socket. In one run the power fails then, and the program must get the command as a `delivery`. In another an image is taken then, the program acts and saves its position, and the image is restored before the member has sent another message. Every disk and every peer is the same in both. Only a program that waits for a quorum's word before it acts could tell them apart, and today's programs ask for none.

@@ -1,5 +1,7 @@
 """What a member believes of certificates and bundles, whoever passes them on."""
 
+from functools import partial
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hypothesis import given, settings
@@ -81,8 +83,8 @@ def test_what_not_even_the_operator_can_change(names, fields, message):
 
 
 def _two():
-    operator = Operator()
-    return operator.certify("abc", CRASH), operator.certify("abd", CRASH, prefixes={"a": (b"x",)}, close=True)
+    certify = partial(Operator().certify, generation=0)
+    return certify("abc", CRASH), certify("abd", CRASH, prefixes={"a": (b"x",)}, close=True)
 
 
 FIRST, SECOND = _two()

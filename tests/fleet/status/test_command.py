@@ -90,7 +90,7 @@ def test_a_dead_controller_holds_up_the_closing_and_new_keys_until_it_is_gone(ro
     rolled.roll()
     install(devices, 2)
     waits = Wait.SENDING, Wait.RANKING, Wait.CLOSING
-    shows("warning", *(f"each of a, b warns that {wait.value}c" for wait in waits))
+    shows("held up", *(f"each of a, b warns that {wait.value}c" for wait in waits))
     assert "trust the retired key of c" in rolled.run(*ONLINE, "--new-key", "West", "a", code=20)
     assert rolled.change("--gone", "West", "c")["West"]["why"] == "c is gone"
     install(devices, 3)
