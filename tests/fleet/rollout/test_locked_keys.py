@@ -1,8 +1,10 @@
 """A signing key's passphrase protects every other key that is stored with it."""
 
+import errno
 import tarfile
 from base64 import b64encode
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -168,3 +170,10 @@ def test_locking_removes_the_bare_keys_that_a_killed_unlocking_has_left(run):
         path.with_name(f".{path.name}.0123abcd.tmp").write_bytes(path.read_bytes())
     run("passphrase out/foundry.key", **TYPED)
     assert len(keys) > 10 and not list(Path("out").rglob("*.tmp"))
+
+
+def test_an_export_goes_to_a_medium_that_keeps_no_modes(run):
+    roll(run)
+    with patch.object(Path, "chmod", side_effect=PermissionError(errno.EPERM, "not permitted")):
+        run("fleet export out/north/epoch-1/n1 stick", env=SECRET)
+    assert member("stick").member == "n1"

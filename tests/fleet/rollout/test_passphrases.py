@@ -10,11 +10,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import (
     BestAvailableEncryption,
     Encoding,
+    NoEncryption,
     PrivateFormat,
     load_ssh_private_key,
 )
 
-from rbfoundry.controller.certificates.signing_keys import PASSPHRASE, signing_key
+from rbfoundry.controller.certificates.signing_keys import PASSPHRASE, has_passphrase, signing_key
+from rbfoundry.controller.keys import public_key
 from rbfoundry.core.errors import InputError
 
 
@@ -53,3 +55,11 @@ def test_a_guess_at_a_passphrase_takes_many_rounds_of_bcrypt(tmp_path):
 def test_a_passphrase_that_is_too_long(tmp_path):
     with pytest.raises(InputError, match="1,023 bytes"):
         signing_key(tmp_path / "key", "x" * 1024)
+
+
+def test_a_key_whose_passphrase_ssh_keygen_has_removed_needs_none(tmp_path, monkeypatch):
+    monkeypatch.delenv(PASSPHRASE, raising=False)
+    key = signing_key(path := tmp_path / "foundry.key")
+    path.write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.OpenSSH, NoEncryption()))
+    assert not has_passphrase(path)
+    assert public_key(signing_key(path)) == public_key(key)

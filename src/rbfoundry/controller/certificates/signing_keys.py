@@ -2,6 +2,7 @@
 
 import os
 import sys
+from base64 import b64encode
 from codecs import BOM_UTF8
 from contextlib import suppress
 from getpass import getpass
@@ -20,6 +21,7 @@ from rbfoundry.core.errors import InputError
 PASSPHRASE = "RBFOUNDRY_PASSPHRASE"
 _LONGEST_PASSPHRASE = 1023
 _SSH = b"OPENSSH PRIVATE KEY"
+_SSH_WITHOUT_CIPHER = b64encode(b"openssh-key-v1\0\0\0\0\4none\0")  # how such a key begins
 _ROUNDS = 64  # of bcrypt, so that a guess takes a few tenths of a second
 
 _unlocked: dict[bytes, Ed25519PrivateKey] = {}
@@ -64,7 +66,8 @@ def to_pem(key: Ed25519PrivateKey, passphrase: str | None = None) -> bytes:
 
 
 def is_encrypted(pem: bytes) -> bool:
-    return _SSH in pem or b"ENCRYPTED PRIVATE KEY" in pem  # Up to 0.6.0 a locked key was PKCS #8 too.
+    """Up to 0.6.0 a locked key was PKCS #8 too."""
+    return (_SSH in pem and _SSH_WITHOUT_CIPHER not in pem) or b"ENCRYPTED PRIVATE KEY" in pem
 
 
 def has_passphrase(path: Path) -> bool:

@@ -74,7 +74,8 @@ def export(source: Path, destination: Path, key_file: Path | None) -> list[Path]
         mode = path.stat().st_mode & 0o777
         make_folder(copy.parent, secret=True)
         write_file(copy, small[path] if path in small else path.read_bytes(), secret=not mode & 0o077)
-        copy.chmod(mode)
+        with suppress(PermissionError):  # A stick with FAT keeps no modes.
+            copy.chmod(mode)
     return list(files)
 
 
