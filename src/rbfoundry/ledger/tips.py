@@ -67,7 +67,8 @@ class Tips:
 
         An earlier first start may have shown that, although its winner's disk is gone.
         """
-        mine, begun = self.own, (run for report in reports for run in report.history.runs)
+        histories = self._disk.meta.history, *(report.history for report in reports)
+        mine, begun = self.own, (run for history in histories for run in history.runs)
         listed = [tip for run in begun if mine and any(map(mine.agrees_with, run.tips)) for tip in run.tips]
 
         def agrees(tip: Tip | None) -> bool:

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 from rbfoundry.catalog.commands import Revoke
 from rbfoundry.catalog.records import encode
 from rbfoundry.ledger import election
-from rbfoundry.ledger.disk import Entry, Identity
+from rbfoundry.ledger.application import FORMAT_VERSION
+from rbfoundry.ledger.disk import Entry, Identity, Meta
+from rbfoundry.ledger.eras import Membership, Readmitted
 from rbfoundry.ledger.health import ReplicaStatus, assess
 from rbfoundry.ledger.messages import Append
 from rbfoundry.ledger.storage.volume import Volume
@@ -25,6 +27,7 @@ from rbfoundry.net.layout import Address
 from rbfoundry.net.transport import Channel
 from rbfoundry.replica.incarnation import Incarnation
 from rbfoundry.upgrade import UpgradingCatalog
+from testbed.ledger.memory import MemoryDisk
 from testbed.ledger.rig import ALL, Rig, obey_cuts, read
 from tests.ledger.replicas import (
     PATIENCE,
@@ -363,3 +366,16 @@ async def test_three_moved_folders_that_never_ran_are_attested_though_the_first_
     done = await attest(rig, "3,4,5")
     assert done.exit_code == 0, done.output
     await fill(client, "saved", 1)
+
+
+def test_an_empty_replacement_that_meets_an_attested_ledger_sets_nothing_aside():
+    disk = MemoryDisk(Meta(Identity("test")))
+    with pytest.raises(Readmitted):
+        Membership(disk).follow(Identity("test", 1))
+    assert disk.meta == Meta()
+
+
+def test_status_advises_no_replacement_in_a_half_done_upgrade():
+    earlier = statuses("leader", "follower", "follower", format=FORMAT_VERSION - 1)
+    health = assess([*earlier, *statuses(*["recovering"] * 5)[3:]])
+    assert "Install the new release" in health.explanation and "replace" not in health.explanation

@@ -77,10 +77,10 @@ def test_records_or_disks_are_lost_without_each_rule(plant, monkeypatch):
 
 @pytest.mark.parametrize("plant", plants.AROUND_OLD_MACHINES)
 def test_a_planted_error_is_caught(plant, monkeypatch):
-    """The rarest shows in one seed of 300, so the search starts near one."""
+    """The rarest shows in one seed of about 1,000, so the search starts near one."""
     plant(monkeypatch)
     with pytest.raises(Violation):
-        for seed in range(270, 1500):
+        for seed in range(1450, 4000):
             simulate_operations(seed)
 
 

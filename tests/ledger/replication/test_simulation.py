@@ -142,6 +142,10 @@ def test_seeds_pass_with_rot_before_and_during_copies_and_upgrades():
         assert counts[event] > 30
 
 
+def test_logs_that_a_lost_first_leader_has_compared_need_not_be_compared_again():
+    assert simulate_decay(2003582)["disks lost before any copy"]
+
+
 @pytest.mark.parametrize("first", range(3), ids=["refills", "upgrades", "upgrades without seats"])
 def test_a_copy_that_is_used_before_all_of_it_is_verified_is_caught(first, monkeypatch):
     plants.verify_only_the_first_rows(monkeypatch)
