@@ -27,6 +27,8 @@ class Decaying(World):
     def __init__(self, seed: int) -> None:
         self.rot_odds = 0.0
         """That of rot at each step of a copy."""
+        self.keeps_logs = False
+        """Whether an upgrade from before there were seats is to come, or has been."""
         self._refused: set[Process] = set()
         """Those whose last copy failed, and that turn to any other lender."""
         self._is_seatless = False
@@ -121,10 +123,18 @@ class Decaying(World):
         return process
 
     def _tick(self, process: Process, period: float) -> None:
-        self.keeps_logs &= self.identity.origin == "simulated" or self.is_first_start
         super()._tick(process, period)
         if process.disk.rotten and self.chance.random() < 0.05:
             self.give(process, self._scrub, process)
+
+    def _entries_kept(self, process: Process) -> int:
+        """A first start compares the logs. Later they still keep their last command, as one on disk does."""
+        log, applied = process.disk.log, process.service.state.applied.op
+        if self.keeps_logs and (self.identity.origin == "simulated" or self.is_first_start):
+            return applied
+        kept, ops = super()._entries_kept(process), range(log.last.op, log.base.op, -1)
+        command = next((op for op in ops if log.read(op, op, 0)[0].is_command), 0)
+        return max(kept, applied - command + 1) if self.keeps_logs else kept
 
     def _scrub(self, process: Process) -> None:
         if not self.is_first_start:
@@ -190,7 +200,7 @@ def simulate_decay(seed: int) -> Counter[str]:
     world = Decaying(seed)
     chance = world.chance
     has_seats = seed % 3 != 2
-    world.keeps_logs = not has_seats  # A first start compares them.
+    world.keeps_logs = not has_seats
     world.run(20)
     if seed % 3:
         world.upgrade(has_seats=has_seats)

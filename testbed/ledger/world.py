@@ -125,8 +125,6 @@ class World(Events):
         """For how long each machine says that it was kept from running, at every tick."""
         self.cramped = False
         """Whether replicas often lack the room for a snapshot beside their own state."""
-        self.keeps_logs = False
-        """Whether checkpoints leave the whole log."""
         self.follower_reads = False
         """Whether any replica answers queries, at a read index."""
         self.bad: set[int] = set()
@@ -262,8 +260,11 @@ class World(Events):
         self.after(period, self._tick, process, period)
         if process.paused_until <= self.now:
             if self.chance.random() < 0.03:
-                process.checkpoint(process.machine.commit if self.keeps_logs else self.chance.randrange(6))
+                process.checkpoint(self._entries_kept(process))
             self.give(process, process.machine.tick, self.missed_ticks[process.machine.index])
+
+    def _entries_kept(self, process: Process) -> int:
+        return self.chance.randrange(6)
 
     def _observe(self, process: Process) -> None:
         machine = process.machine

@@ -9,7 +9,7 @@ import zlib
 from collections.abc import Collection, Iterator
 
 from rbfoundry.ledger.application import Reader
-from rbfoundry.ledger.disk import QUORUM, START, Disk, Entry, Position, Run, Tip
+from rbfoundry.ledger.disk import QUORUM, START, Disk, Entry, History, Position, Run, Tip
 from rbfoundry.ledger.messages import Report
 from rbfoundry.ledger.state import applied_position, sessions_checksum
 
@@ -67,16 +67,18 @@ class Tips:
 
         An earlier first start may have shown that, although its winner's disk is gone.
         """
-        histories = self._disk.meta.history, *(report.history for report in reports)
-        mine, begun = self.own, (run for history in histories for run in history.runs)
-        listed = [tip for run in begun if mine and any(map(mine.agrees_with, run.tips)) for tip in run.tips]
+        history = self._disk.meta.history
+        begun = {run for known in (history, *(r.history for r in reports)) for run in known.runs if run.tips}
+        shared = [run for run in begun if _is_part_of(run, self.own, history)]
 
-        def agrees(tip: Tip | None) -> bool:
-            if tip is None or tip.position > self._log.last:
+        def agrees(report: Report) -> bool:
+            if report.tip is None or report.last > self._log.last:
                 return False
-            return any(map(tip.agrees_with, filter(None, (self._at(tip.position.op), *listed))))
+            own = self._at(report.last.op)
+            is_shown = any(_is_part_of(run, report.tip, report.history) for run in shared)
+            return is_shown or (own is not None and own.agrees_with(report.tip))
 
-        return [report for report in reports if report.last == START or agrees(report.tip)]
+        return [report for report in reports if report.last == START or agrees(report)]
 
     def in_dispute(self, own: Report, reports: Collection[Report]) -> list[int]:
         """The replicas, of the other four, that keep this log from winning a first start.
@@ -97,6 +99,10 @@ class Tips:
         meta, last = self._disk.meta, self._log.last
         if not self._is_in_run_0 or last in (START, meta.attested_at):
             return True
-        first, own = leaders[1], self.own
-        is_listed = own is not None and any(map(own.agrees_with, first.tips))
-        return is_listed or first.id in (run.id for run in meta.history.runs)
+        return _is_part_of(leaders[1], self.own, meta.history)
+
+
+def _is_part_of(first: Run, tip: Tip | None, history: History) -> bool:
+    """Whether a log of run 0 is part of that start's winner's: it was compared, or has followed it since."""
+    is_listed = tip is not None and any(map(tip.agrees_with, first.tips))
+    return is_listed or first.id in (run.id for run in history.runs)
