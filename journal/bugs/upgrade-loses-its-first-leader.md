@@ -13,8 +13,8 @@
 | Count a disk that has joined a run as seated | Three folders that a move had left could start a second ledger |
 | Let the follower take the leader's first entry | It could win a cold start against a state that has already answered queries |
 
-The simulator then showed a second wait. The next start compares the logs again, and two logs that had each agreed with the lost one could be too short to compare with each other. Logs that one earlier first start has listed now agree.
+The simulator then showed a second wait. The next start compares the logs again, and two logs that had each agreed with the lost one could be too short to compare with each other. Logs that one earlier first start has listed, or that have followed its winner, now agree. And a log that lost its unsynced end between its report and its vote was not the one that the new start had listed, so a sound disk was set aside. It is now admitted if a longer log of the earlier list is in the new one.
 
 The start still needs all five if the winner is lost before any follower has heard from it.
 
-**Tests.** `tests/upgrade/test_lost_first_leader.py`, and a third of the seeds of the simulator's `decay`.
+**Tests.** `tests/upgrade/test_lost_first_leader.py`, `tests/ledger/membership/test_second_first_start.py`, and a third of the seeds of the simulator's `decay`.

@@ -99,7 +99,9 @@ class Tips:
         meta, last = self._disk.meta, self._log.last
         if not self._is_in_run_0 or last in (START, meta.attested_at):
             return True
-        return _is_part_of(leaders[1], self.own, meta.history)
+        # One that has followed an earlier winner is part of each longer log that was listed then.
+        longer = (tip for run in meta.history.runs for tip in run.tips if tip.position >= last)
+        return any(_is_part_of(leaders[1], tip, meta.history) for tip in (self.own, *longer))
 
 
 def _is_part_of(first: Run, tip: Tip | None, history: History) -> bool:
