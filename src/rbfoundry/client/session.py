@@ -132,7 +132,7 @@ class Session:
                     asked_pauses.append(reply.retry_after or 0)
                     continue
                 if reply.status == 500:  # a bug, which trying again would only repeat
-                    raise api.Unavailable(f"{where}: {_explained(call, reply)}")
+                    raise api.Unavailable(f"{where}: {_reason(reply)}")
                 self._preferred = index
                 if reply.status == 429:  # Another copy of the call may find room, so all are heard first.
                     overloaded = _reason(reply)
@@ -260,11 +260,6 @@ def _with_scheme(endpoint: Endpoint, has_authority: bool) -> Endpoint:
 def _explained(call: Call, reply: Reply) -> str:
     """An earlier release does not know that it is one. Its words for a failure name no release."""
     reason, upgrade = _reason(reply), 'Its operator can follow "Upgrading" in docs/recovery.md'
-    if reason == "the coordinator hit a bug; its log has the details":
-        return (
-            "the cluster runs release 0.4.0 or earlier, and failed on this call. Release 0.3.0 does so on "
-            f"any token that a later one made: use a token from the cluster's own release. {upgrade}"
-        )
     if reason == f"{call.method} {call.target.partition('?')[0]}: Not Found":
         return f"{reason}. The cluster runs an earlier release, which lacks this call. {upgrade}"
     return reason

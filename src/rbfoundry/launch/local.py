@@ -26,7 +26,7 @@ from rbfoundry.core.errors import ClusterStopped, InputError
 from rbfoundry.launch.plan import Lasting, Running, using
 from rbfoundry.launch.supervisor import Locks, launch
 from rbfoundry.launch.workers import WorkerCount
-from rbfoundry.ledger.storage.folder import labels_of, origin_of, require_data_folder
+from rbfoundry.ledger.storage.folder import origin_of, require_data_folder
 from rbfoundry.net.telemetry import first_error
 from rbfoundry.net.tokens import Tokens
 from rbfoundry.system.processes import allow_many_files
@@ -232,11 +232,6 @@ def _join_or_start(data: Path, workers: int | None, lasting: Lasting | None) -> 
 
 def _access(data: Path, running: Running, shared: bool) -> Access:
     """Whoever can read the folder holds its credentials, so their token is an operator's."""
-    if running.format < 2 and max((label.format for label in labels_of(data)), default=4) < 4:
-        raise InputError(
-            f"the cluster in {data} runs release 0.3.0 or earlier, which cannot read this one's tokens. Use "
-            'that release\'s command, or follow "Upgrading" in docs/recovery.md: `rbfoundry down` stops it'
-        )
     ledger = origin_of(data) or "lost"  # With all five folders empty, its coordinators say what to do.
     token = Tokens(data / "credentials").issue(Engineer(_user_name(), operator=True), ledger)
     return Access(running.addresses, token, running.ca_file, shared, running)
