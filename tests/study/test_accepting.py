@@ -81,6 +81,18 @@ def test_a_group_gets_a_network_file_of_its_own(tmp_path):
     assert (tmp_path / "triangle.toml").read_text() == design.network
 
 
+def test_a_refusal_prints_the_network_file_that_a_purchase_with_a_rent_would_get(tmp_path):
+    path = copied(tmp_path, "fleet.csv", "pair.toml", "spurs.toml", "triangle.toml")
+    name, design = next((name, one) for name, one in designs(path).items() if len(one.sites) == 3)
+    purchase = {name: "buy {} to {} at price 3, 2 ms, rent 400".format(*design.sites)}
+    (second_name := tmp_path / "linked").hardlink_to(path)
+    with pytest.raises(InputError, match="hard link") as refusal:
+        accepting(path, **purchase)
+    second_name.unlink()
+    accepting(path, **purchase)
+    assert designs(path)[name].network in str(refusal.value) and "price = 3" in str(refusal.value)
+
+
 @pytest.mark.parametrize(
     ("formula", "changes", "cause"),
     [

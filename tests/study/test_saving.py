@@ -17,7 +17,7 @@ from xlsxwriter import Workbook
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.questions import mapping_path
 from rbfoundry.study import accepting as module
-from rbfoundry.study.writing import replacing
+from rbfoundry.study.writing import ranges, replacing
 from tests.study.accepts import accepting, edit, files, read, rows, shared
 from tests.study.workbooks import copied, designs, north
 
@@ -196,6 +196,15 @@ def narrow_filter(_, controllers, __):
 )
 def test_an_edit_that_is_not_safe_is_left_to_the_user(tmp_path, decorate, change, cause):
     assert_refused(workbook(tmp_path, decorate, 'formulas."Must survive" = "trust"'), cause, North=change)
+
+
+@pytest.mark.parametrize("name", ["Links (FY27)", "Q1 2027 links", "WAN2's links"])
+def test_a_sheets_name_may_have_a_word_like_a_cells(name):
+    edit = Mock(sheet=Mock(), tables={4: range(2, 4)})
+    edit.sheet.name, prefix = name, "'" + name.replace("'", "''") + "'!"
+    for formula in (f"SUM({prefix}E2:E3)", f"{prefix}E2+{prefix}E3"):
+        with pytest.raises(InputError, match="would leave out the new row 4"):
+            ranges.require_covered(formula, edit, "a total", is_own=False)
 
 
 def test_only_formulas_that_cannot_be_stale_keep_their_results(tmp_path):

@@ -52,9 +52,12 @@ def test_a_folder_is_synced_before_and_after_it_gets_its_name(tmp_path: Path, sy
     assert synced == [each.stat().st_ino for each in (folder / "file", folder, tmp_path)]
 
 
-def test_a_new_file_on_a_disk_without_hard_links(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("code", [errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS])
+def test_a_new_file_on_a_disk_without_hard_links(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, code: int
+) -> None:
     def refuse(*_: Path) -> None:
-        raise OSError(errno.EPERM, "Operation not permitted")
+        raise OSError(code, os.strerror(code))
 
     monkeypatch.setattr(os, "link", refuse)
     write_file(tmp_path / "key", b"first", replace=False)

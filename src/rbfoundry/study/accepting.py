@@ -51,6 +51,7 @@ def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[De
                 undo.pop_all()
         except (InputError, OSError) as error:
             lines = [f"nothing was changed, since {error}. To do it by hand, make these edits:", *edits.said]
+            lines += [f"Save this as {file}:\n{data.decode()}" for file, data in edits.networks.items()]
             raise InputError("\n".join(lines)) from None
         copies = publish(staged, unfinished_mark(path))
         said = [
@@ -87,7 +88,8 @@ def _require_no_stale_value(inventory: Inventory, cleared: Cleared) -> None:
 def _require_as_proven(before: Inventory, wanted: dict[str, Design], after: Inventory) -> None:
     def facts(design: Design) -> object:
         problems = sorted((file_name(one.ranks[0]), one.digest) for one in design.origins())
-        return problems, design.max_delay, design.budget, rent_of(design)
+        has_rents = fold(design.name) in before.drawn  # A network file keeps none.
+        return problems, design.max_delay, design.budget, has_rents and rent_of(design)
 
     now = {group.name: group for group in after.groups}
     for old in before.groups:

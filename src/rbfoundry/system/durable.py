@@ -67,7 +67,7 @@ def remove_drafts(path: Path) -> None:
 def _publish_new(draft: Path, path: Path) -> None:
     try:
         os.link(draft, path)
-    except PermissionError:  # FAT has no hard links. There, a crash may leave an empty file.
+    except OSError:  # FAT and some shares have no hard links. There, a crash may leave an empty file.
         path.touch(0o600, exist_ok=False)
         os.replace(draft, path)
 

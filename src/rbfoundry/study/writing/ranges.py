@@ -12,7 +12,8 @@ from rbfoundry.study.writing.cells import SheetEdit
 
 _RANGE = re.compile(r"(?:('(?:[^']|'')+'|[\w.]+)!)?(\$?[A-Z]{1,3}\$?\d+:\$?)([A-Z]{1,3})(\$?)(\d+)")
 
-_CELL = re.compile(r"(?<![\w$:])\$?[A-Z]{1,3}\$?\d+(?![\w:(!'])")
+_CELL = re.compile(r"'(?:[^']|'')+'!|(?<![\w$:])(\$?[A-Z]{1,3}\$?\d+)(?![\w:(!])")
+"""It passes over a sheet's name, which may have a word such as FY27."""
 
 
 class _Range(NamedTuple):
@@ -62,7 +63,8 @@ def grown_for_sorting(reference: str, edit: SheetEdit, what: str, has_total: boo
 def require_covered(formula: str, edit: SheetEdit, place: str, is_own: bool) -> None:
     """A formula over several of a table's rows may be a total in which a new one belongs."""
     by_column = defaultdict[range, list[range]](list)
-    for one in _ranges(_CELL.sub(r"\g<0>:\g<0>", formula), edit, is_own):
+    as_ranges = _CELL.sub(lambda found: f"{found[1]}:{found[1]}" if found[1] else found[0], formula)
+    for one in _ranges(as_ranges, edit, is_own):
         by_column[one.columns].append(one.rows)
     for number, table in edit.tables.items():
         for parts in by_column.values():
