@@ -6,6 +6,9 @@ import io
 import os
 import signal
 import sys
+import threading
+
+_AFTER_A_DESTRUCTOR_SECONDS = 0.02
 
 
 def main(name: str = "rbfoundry") -> None:
@@ -13,6 +16,7 @@ def main(name: str = "rbfoundry") -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         for number in (signal.SIGTERM, signal.SIGINT):  # until the node has something to save
             signal.signal(number, lambda *_: sys.exit(0))
+    sys.unraisablehook = _repeat_interrupt
     _open_closed_streams()
     _buffer_output()
     # Imports make almost no garbage, yet collecting during them is a fifth of a short command.
@@ -25,6 +29,16 @@ def main(name: str = "rbfoundry") -> None:
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
     cli(prog_name=name)
+
+
+def _repeat_interrupt(ignored: "sys.UnraisableHookArgs") -> None:
+    """Python ignores what a destructor raises, so a Ctrl-C that comes during one is sent again."""
+    if ignored.exc_type is KeyboardInterrupt:
+        again = threading.Timer(_AFTER_A_DESTRUCTOR_SECONDS, os.kill, (os.getpid(), signal.SIGINT))
+        again.daemon = True
+        again.start()
+    else:
+        sys.__unraisablehook__(ignored)
 
 
 def _open_closed_streams() -> None:

@@ -49,3 +49,29 @@ def test_a_short_write_loses_no_output_when_python_is_unbuffered():
 def test_ctrl_c_in_the_solver_is_an_ordinary_interrupt():
     done = subprocess.run([sys.executable, "-c", PIGEONS], capture_output=True, text=True, timeout=120)
     assert done.returncode == 130, done.stderr
+
+
+def test_ctrl_c_is_not_lost_in_a_destructor():
+    """A large solver takes long to free, and Python ignores what a destructor raises."""
+    program = """
+import signal, time
+from rbfoundry.__main__ import main
+from rbfoundry.cli.main import cli
+
+class Solver:
+    def __del__(self):
+        signal.raise_signal(signal.SIGINT)
+
+def run(*_):
+    Solver()
+    time.sleep(20)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+cli.get_command(None, "check").invoke = run
+main()
+"""
+    words = "check", __file__, "--n", "4", "--fault", "crash:1"
+    done = subprocess.run(
+        [sys.executable, "-c", program, *words], capture_output=True, text=True, check=False
+    )
+    assert (done.returncode, "Traceback" in done.stderr) == (130, False), done.stderr
