@@ -101,6 +101,20 @@ def test_nobody_reads_a_variant_that_got_into_only_one_of_two_files(tmp_path, mo
     assert not before
 
 
+def test_a_save_during_the_syncs_before_two_files_are_replaced_is_kept(tmp_path, monkeypatch):
+    path, write = north(tmp_path, "1 crash", *TRIANGLE), replacing.write_file
+    saved = files(tmp_path) | {"links.csv": (tmp_path / "links.csv").read_bytes() + b"\n"}
+
+    def saving(*arguments):
+        write(*arguments)
+        (tmp_path / "links.csv").write_bytes(saved["links.csv"])
+
+    monkeypatch.setattr(replacing, "write_file", saving)
+    with pytest.raises(InputError, match=r"links\.csv was saved meanwhile"):
+        accepting(path, North=f"drop Alton to Barry; {ADD}")
+    assert files(tmp_path) == saved
+
+
 def test_two_accepts_keep_both_edits(tmp_path):
     path, together = copied(tmp_path, "region.xlsx"), Barrier(2)
     with ThreadPoolExecutor(2) as pool:

@@ -47,7 +47,7 @@ def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[De
                 after = read_inventory(path, options, contents=read | drafts)
                 _require_as_proven(before, wanted, after)
                 _require_unread_groups_kept(path, options, before, read, drafts)
-                staged = stack.enter_context(drafted(read, drafts))
+                staged = stack.enter_context(drafted(read, drafts, unfinished_mark(path)))
                 undo.pop_all()
         except (InputError, OSError) as error:
             lines = [f"nothing was changed, since {error}. To do it by hand, make these edits:", *edits.said]

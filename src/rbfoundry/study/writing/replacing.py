@@ -3,7 +3,7 @@
 import fcntl
 import os
 import shutil
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from itertools import count
 from pathlib import Path
@@ -30,49 +30,57 @@ def unused(file: Path, word: str) -> Path:
 
 
 class Staged(NamedTuple):
-    """The drafts of a file's new and earlier content, and the name for the earlier."""
+    """The draft of a file's new content, and the copy of its earlier one."""
 
     new: Path
-    earlier: Path
     copy: Path
 
 
 @contextmanager
-def drafted(read: Mapping[Path, bytes], edited: Mapping[Path, bytes]) -> Iterator[dict[Path, Staged]]:
-    """Does all that can be refused. `read` has every file that the edits rest on. Call `publish` at once."""
+def drafted(
+    read: Mapping[Path, bytes], edited: Mapping[Path, bytes], mark: Path
+) -> Iterator[dict[Path, Staged]]:
+    """Does all that can be refused or takes time, and the check for a save last. Call `publish` at once.
+
+    `read` has every file that the edits rest on. `mark` exists for as long as only some may be replaced.
+    """
     with ExitStack() as stack:
-        staged = {}
-        for file, data in edited.items():
-            _require_replaceable(file)
-            new, earlier = (stack.enter_context(_draft(file, its)) for its in (data, read[file]))
-            staged[file] = Staged(new, earlier, unused(file, "before"))
-        stamps = {file: _stamp(file) for file in read}
-        changed = [file for file, data in read.items() if file.read_bytes() != data]
-        for file in changed or [file for file in read if _stamp(file) != stamps[file]]:
-            raise InputError(f"{file.name} was saved meanwhile: run this again")
+        with ExitStack() as undo:
+            staged = {}
+            for file, data in edited.items():
+                _require_replaceable(file)
+                new, earlier = (stack.enter_context(_draft(file, its)) for its in (data, read[file]))
+                staged[file] = Staged(new, earlier.replace(unused(file, "before")))
+                undo.callback(staged[file].copy.unlink)
+            if len(staged) > 1:
+                _sync_folders(staged)
+                steps = "".join(f"Copy {its.copy} over {file}.\n" for file, its in staged.items())
+                undo.callback(mark.unlink, missing_ok=True)
+                write_file(
+                    mark, f"{steps}Then delete this file, and accept again.\n".encode(errors="replace")
+                )
+            stamps = {file: _stamp(file) for file in read}
+            changed = [file for file, data in read.items() if file.read_bytes() != data]
+            for file in changed or [file for file in read if _stamp(file) != stamps[file]]:
+                raise InputError(f"{file.name} was saved meanwhile: run this again")
+            undo.pop_all()
         yield staged
 
 
 def publish(staged: Mapping[Path, Staged], mark: Path) -> dict[Path, Path]:
-    """Returns where each file is kept as it was. `mark` exists for as long as only some may be replaced."""
-    for _, earlier, copy in staged.values():
-        earlier.replace(copy)
-    folders = {file.parent for file in staged}
-    if are_several := len(staged) > 1:
-        steps = [f"Copy {its.copy} over {file}.\n" for file, its in staged.items()]
-        for folder in folders:
-            sync_path(folder)
-        write_file(
-            mark, "".join([*steps, "Then delete this file, and accept again.\n"]).encode(errors="replace")
-        )
-    for file, (new, _, _) in staged.items():
-        new.replace(file)
-    for folder in folders:
-        sync_path(folder)
-    if are_several:
+    """Returns where each file is kept as it was."""
+    for file, its in staged.items():
+        its.new.replace(file)
+    _sync_folders(staged)
+    if len(staged) > 1:
         mark.unlink()
         sync_path(mark.parent)
     return {file: its.copy for file, its in staged.items()}
+
+
+def _sync_folders(files: Iterable[Path]) -> None:
+    for folder in {file.parent for file in files}:
+        sync_path(folder)
 
 
 def _require_replaceable(file: Path) -> None:
