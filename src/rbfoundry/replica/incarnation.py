@@ -384,7 +384,7 @@ class Incarnation:
     async def _scrub(self) -> None:
         while not self._ended:
             await asyncio.sleep(TICK_SECONDS / 4 if self.volume.scrub() else 5 * TICK_SECONDS)
-            if self._doubts and self.machine.room is Room.BULK:
+            if self._doubts and self._table.error is None and self.volume.has_room_to_copy():
                 await self._flush()
                 if not self._ended:
                     await recheck(self.volume, self._doubts.pop())

@@ -3,8 +3,10 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from rbfoundry.ledger.disk import DiskUnusable
+from rbfoundry.ledger.disk import START, DiskUnusable
+from rbfoundry.ledger.messages import Append
 from rbfoundry.ledger.service import Read
 from rbfoundry.ledger.state import Command
 from testbed.ledger.decay import simulate_decay
@@ -140,6 +142,20 @@ def test_seeds_pass_with_rot_before_and_during_copies_and_upgrades():
     counts = sum(map(simulate_decay, range(90)), Counter())
     for event in ("rotten disks", "refused copies", "snapshots", "changed bases", "upgrades"):
         assert counts[event] > 30
+
+
+def test_an_answer_to_a_leaders_earlier_view_takes_no_seat_from_a_follower():
+    (world := World(0)).run(30)
+    leader, follower, *_ = sorted(world.processes, key=lambda process: not process.machine.leadership)
+    leading, roster = leader.machine.leadership, leader.machine.seating.roster
+    leading.followers[follower.machine.index].ticket = None  # As just after an election.
+    late = Append(
+        replace(leader.machine._header(), view=leader.machine.view - 5), None, 1, START, [], 0, 0, False
+    )
+    follower.machine.receive(late)
+    for _, answer in follower.machine.flush():
+        leader.machine.receive(answer)
+    assert leader.machine.seating.roster == roster
 
 
 def test_logs_that_a_lost_first_leader_has_compared_need_not_be_compared_again():

@@ -156,7 +156,9 @@ def test_the_filter_of_every_file_is_verified_and_not_only_those_that_open_with_
 
 
 def past_a_large_start(data: Path) -> None:
+    """The disks are too full for a scrub."""
     as_if_large(data)
+    incarnation.bulk_reserve = lambda *_: 1 << 60
     copies.STEP_BYTES, scrubber.RECHECKED_STEPS = 1, 2
 
 

@@ -77,7 +77,7 @@ class Machine(Claiming, Electing, Replicating):
         elif message.header.view == self.view:
             if isinstance(message, Vote):
                 self._on_vote(message)
-            elif self.leadership is not None:
+            elif self.leadership is not None and message.beat:  # Beat 0 answers an Append of an earlier view.
                 self.leadership.acknowledge(message)
                 self.commit = max(self.commit, min(message.commit, self.log.last.op))
                 self._seat_follower(self.leadership, message)
