@@ -304,3 +304,23 @@ def a_closed_epochs_command_is_not_new_while_those_with_its_receipt_may_all_have
     world.restore("b")
     world.rest()
     assert had() == [DELIVERY, REPLAYED]
+
+
+def a_liar_that_shows_a_members_own_old_stream_replays_nothing():
+    """b has deleted that stream at a closing, and has since forgotten the start that opened it."""
+    world = World.running("liar-4", liars="d")
+    keeper, old = world.add_reader("b"), world["b"].machine.opening.stream.signed
+    for _ in range(33):
+        world.restart("b")
+        world.run(0.2)
+    world.change()
+    world.rest()
+    send_command(world)
+    keeper.paused = True
+    command = send_command(world)
+    world.restart("b")
+    world.run(1)
+    world["d"].say("b", wire.Listed(old))
+    world.run(1)
+    world.rest()
+    assert kinds(keeper, command) == [DELIVERY]

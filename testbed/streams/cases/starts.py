@@ -335,3 +335,19 @@ def a_restart_amid_a_broadcast_stops_no_alarm_beside_dead_members():
     world.drop(None)
     second = _alarm(world, "a", wait=A_WHILE)
     assert world.who_has(first.payload) == world.who_has(second.payload) == "abcde"
+
+
+def an_image_from_before_a_write_off_waits_for_the_new_epoch():
+    """With b gone, a alone would be a strong set of the pair. The new epoch has confirmed without b."""
+    world = World.running("pair")
+    world.kill("b")
+    image, first = world["a"].backup(), world.send("a", wait=1)
+    world.change("acd", "crash-3", gone="b")
+    world.rest()
+    assert is_confirmed(world, first)
+    world.cut("a")
+    world.restore("a", image)
+    second = world.send("a", wait=1)
+    assert not second.id
+    world.rest()
+    assert is_confirmed(world, second)

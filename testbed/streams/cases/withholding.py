@@ -320,3 +320,12 @@ def a_liar_that_serves_slowly_is_not_the_source_for_long():
             world["d"].say("c", wire.Piece(None if at else header, at, body[at : at + 16_000]))
             world.run(0.2)
     assert payloads(world, "c") == [call.payload for call in calls]
+
+
+def one_frame_of_requests_queues_a_bounded_answer():
+    world = World.running("liar-4", liars="d")
+    machine, key = world["a"].machine, world["d"].key.public
+    requests = [wire.FetchBundle(world.files.bundle.digest, 0)] * wire.MAX_MESSAGES
+    for _ in range(4):
+        machine.receive(key, wire.encode(requests))
+    assert 0 < machine.context.peers[key].link.queued_bytes < 2 << 20

@@ -142,7 +142,7 @@ add("7 a quorum ranks a stream", "an_old_image_meets_the_members_that_never_hear
 add("7 only the newest epoch ranks", "an_old_image_returns_to_the_old_group",
     CONTEXT + "lacks_strong_set", "epoch.number <= self", "epoch.number == self")
 add("7 it waits for gone keys", "written_off_members_are_not_waited_for",
-    CONTEXT + "lacks_strong_set", " | each.vacant", "")
+    CONTEXT + "lacks_strong_set", " | self._vacated(each)", "")
 add("7 any quorum holds", "half_of_a_pair_delivers_and_does_not_confirm",
     CONFIRMING + "advance", "now.is_lasting(", "now.is_quorum(")
 add("7 peers in other epochs count", "a_straggler_is_not_confirmed",

@@ -4,6 +4,7 @@ from testbed.streams.mutants.table import (
     BACKLOGS,
     CHANGING,
     CONFIRMING,
+    CONTEXT,
     KEEPING,
     LISTING,
     OPENING,
@@ -183,4 +184,10 @@ add("a batch names any number of processes", "a_batch_that_names_processes_witho
     "batches:check_body", "> _MOST_NAMED", "< 0")
 add("9 a removed survivor owes what it has deleted", "a_removed_survivor_owes_no_stream_that_it_has_deleted",
     CHANGING + "_debt", "row.at.low < row.at.count", "True")
+add("3 a coming epoch vacates seats", "an_image_from_before_a_write_off_waits_for_the_new_epoch",
+    CONTEXT + "_vacated", "", "return epoch.vacant")
+add("1 its own old stream is a restore", "a_liar_that_shows_a_members_own_old_stream_replays_nothing",
+    "starting.opening:Opening.on_shown", "stream.epoch >= folder.closed or", "True or")
+add("an overfull link is still served", "one_frame_of_requests_queues_a_bounded_answer",
+    "rules:Rules.dispatch", "link.is_overfull", "False")
 # fmt: on

@@ -91,6 +91,10 @@ def test_an_alarm_is_quick_once_a_lost_folders_command_has_reached_everyone():
     assert Upheaval(51002489).run()["image starts"]
 
 
+def test_an_image_of_a_pair_sends_nothing_before_its_confirmed_past():
+    assert Upheaval(86000024).run()["second copies"]
+
+
 def test_a_group_is_idle_once_a_liars_withheld_broadcasts_have_arrived():
     assert simulate(28000897)["lies"]
 

@@ -94,7 +94,14 @@ class Context:
     def lacks_strong_set(self, members: Collection[Peer]) -> list[Epoch]:
         """The open epochs, up to the member's own, in which these and the vacant seats are none."""
         epochs = (epoch for epoch in self.open_epochs() if epoch.number <= self.entered.number)
-        return [each for each in epochs if not each.is_strong(each.mask(members) | each.vacant)]
+        return [each for each in epochs if not each.is_strong(each.mask(members) | self._vacated(each))]
+
+    def _vacated(self, epoch: Epoch) -> int:
+        """A coming epoch may have confirmed without the keys that it calls gone, so it vacates none yet."""
+        if not epoch.vacant or self.entered.number == self.chain.latest.number:
+            return epoch.vacant
+        seats = self.chain.seats(epoch.number, self.entered.number)
+        return epoch.vacant & sum(1 << at for at, key in enumerate(seats) if key is None)
 
     def connected(self) -> list[Peer]:
         return [self.me, *(link.peer for link in self.links)]

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from rbfoundry.controller.streams.votes.instance import Instance
 
 FRAME_BYTES = 64 << 10  # a frame takes no more messages once it is this long
-MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
+_MOST_QUEUED_BYTES = 1 << 20  # past this the connection is closed, and the next one starts afresh
 _LEAST_BYTES = 2 * FRAME_BYTES // MAX_MESSAGES  # of a frame's room, for each message
 
 
@@ -88,6 +88,11 @@ class Link:
         self.folded: dict[str, list[StreamState]] = {}  # what each summary stands for, until it is asked for
         self.unmatched: dict[str, None] = {}  # the names in which the peer's summaries differ
         self.unlisted: dict[StreamState, None] = {}  # those that this member lists, and the peer does not
+
+    @property
+    def is_overfull(self) -> bool:
+        """The next tick ends it, so the peer's further requests are not even read."""
+        return self.queued_bytes > _MOST_QUEUED_BYTES
 
     def say(self, message: Message) -> None:
         data = pack(message)

@@ -21,7 +21,7 @@ from rbfoundry.controller.streams.context import Context
 from rbfoundry.controller.streams.forgetting import Forgetting
 from rbfoundry.controller.streams.history import Cache, History
 from rbfoundry.controller.streams.listing import Listing
-from rbfoundry.controller.streams.peers import FRAME_BYTES, MOST_QUEUED_BYTES, Frame, Link, Peer
+from rbfoundry.controller.streams.peers import FRAME_BYTES, Frame, Link, Peer
 from rbfoundry.controller.streams.reading.archive import Archive
 from rbfoundry.controller.streams.reading.keeping import Keeping
 from rbfoundry.controller.streams.reading.log import Log
@@ -165,6 +165,8 @@ class Rules:
 
     def dispatch(self, link: Link, message: Message) -> None:
         context, peer = self.context, link.peer
+        if link.is_overfull:
+            return None
         if type(message) is wire.Vote and peer.is_seated:
             return self.voting.on_vote(peer, message)
         match message:
@@ -425,7 +427,7 @@ class Rules:
     def _write(self, link: Link) -> None:
         """Give the link one frame, with what is urgent first, and then frames of ordinary bodies."""
         context, peer, frame = self.context, link.peer, Frame()
-        if link.queued_bytes > MOST_QUEUED_BYTES:
+        if link.is_overfull:
             return self._hang_up(link)
         if link.congested:
             return None

@@ -100,7 +100,9 @@ class Opening:
         context.must_review = True
         was_mine = stream.epoch < folder.closed and any(each in folder.starts for each in stream.signed.met)
         if not (stream.mine or was_mine):  # A closing deletes its own empty streams too.
-            self._on_rival(stream.order > folder.rival)
+            # One of its own may be older than the starts that it remembers. A restore loses higher ones.
+            if stream.epoch >= folder.closed or stream.order[:2] > self._known_at_start:
+                self._on_rival(stream.order > folder.rival)
             folder.rival = max(folder.rival, stream.order)
 
     def attest(self) -> None:
