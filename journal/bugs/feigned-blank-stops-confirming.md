@@ -8,6 +8,6 @@ Found by the review of the project's own records, where it was listed as a choic
 
 **Cause.** `Opening._has_ended` gives up a ranked stream on one peer's word, if the other connected peers are a strong set. The second Byzantine member counts in that set, and then never lists the new stream.
 
-**Fix.** Where a quorum is no strong set, a ranked stream is never given up for a blank folder. That folder is a fault, so the proof does without its votes. It gets such broadcasts from offers, a few seconds late, until it is `up`. Asking for a strong set without any possible liars was the alternative, but a member that has died in silence still counts as connected for ten seconds.
+**Fix.** Where a quorum is no strong set, a ranked stream is never given up for a blank folder. That folder is a fault, so the proof does without its votes. Until it is `up` it asks its peers for their counts, and gets such broadcasts from offers, a fifth of a second late. Without the asking that took up to three seconds, which seed 77001022 with `--squeeze` showed. Asking for a strong set without any possible liars was the alternative, but a member that has died in silence still counts as connected for ten seconds.
 
 **Test.** `two_liars_do_not_make_a_running_origin_wait_for_an_attestation` in `testbed/streams/cases/confirming.py`, with its mutant.

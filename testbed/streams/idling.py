@@ -27,6 +27,7 @@ def idle(world):
     """For a group at rest. Liars make no more moves, and their puppets go on.
 
     A puppet may hold back what it has signed, so the wait counts from the last event of a liar's name.
+    It may also fetch a command late, and then has its receipt saved.
     """
     if any(world[label].is_running for label in world.correct(world.devices) if label not in world.roster):
         return  # A removed member has yet to leave.
@@ -36,8 +37,9 @@ def idle(world):
         world.run(max(since + seconds - world.now, 0))
         devices = [world[label] for label in world.correct() if world[label].is_running]
         before = [(device.sent_bytes, device.commits) for device in devices]
+        receipts, began = _liars_receipts(world), world.now
         world.run(seconds)
-        last = _last_event_of_a_liar(world, devices)
+        last = max(_last_event_of_a_liar(world, devices), began * (receipts != _liars_receipts(world)))
         if last <= since or last > deadline:
             break
         since = last
@@ -52,3 +54,7 @@ def _last_event_of_a_liar(world, devices):
     names = {liar.name for liar in world.liars if liar.label in world.roster}
     events = (event for device in devices for event in device.folder.log)
     return max((event.at for event in events if event.origin in names), default=0)
+
+
+def _liars_receipts(world):
+    return [liar.machine.receipts.places for liar in world.liars if liar.is_running]

@@ -235,14 +235,15 @@ def a_survivor_that_serves_nothing_hides_no_trimmed_history():
 
 def a_lone_holder_that_is_removed_hands_on_first():
     """The next certificate comes before any batch has left a."""
-    world, calls = _behind_b(0, 2)
-    world.drop(lambda sender, _receiver, message: sender == "a" and is_offer(message))
-    _force(world)
-    world.run(A_WHILE)
-    world.change("befg", via="b")
-    world.run(A_WHILE)
-    world.rest()
-    assert {world.who_has(call.payload) for call in calls} == {"abcdefg"} and world["a"].run.exited
+    for name in "liar-4", "crash-4":
+        world, calls = _behind_b(0, 2)
+        world.drop(lambda sender, _receiver, message: sender == "a" and is_offer(message))
+        _force(world)
+        world.run(A_WHILE * (name == "liar-4"))
+        world.change("befg", name, via="b")
+        world.run(A_WHILE)
+        world.rest()
+        assert {world.who_has(call.payload) for call in calls} == {"abcdefg"} and world["a"].run.exited
 
 
 def pledges_outlast_a_restart():

@@ -81,3 +81,12 @@ def a_slow_source_gets_no_turn_beside_quick_ones():
     world.start("c")
     world.run(2 * A_WHILE)
     assert payloads(world, "c") == [call.payload for call in calls]
+
+
+def a_blank_member_gets_alarms_at_once_though_it_abstains():
+    """The silent liar keeps e blank, and a keeps its ranked stream."""
+    world = World.running("mixed-6", liars="f")
+    set_moods(world, lies.mute)
+    world.restore("e")
+    world.rest()
+    assert all(world.who_has(world.send("a", urgent=True, wait=0.5).payload) == "abcde" for _ in range(8))

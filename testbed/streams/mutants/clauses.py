@@ -97,10 +97,10 @@ add("4 votes are not handed back", "one_liar_and_two_disks_lost_in_turn",
 add("4 any vote that is handed back is believed", "a_liar_hands_back_a_vote_that_was_never_cast",
     "votes.ballots:Ballots.voter", "", "return self._context.me.key")
 add("4 blank folders vote", "one_liar_and_one_empty_folder",
-    VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
+    VOTING + "_abstains", "blank not in stream.signed.blanks", "False")
 add("4 a new key votes in its name's old epochs", "a_new_key_on_an_empty_folder_does_not_vote_twice",
     VOTING + "_takes_part", "stream.epoch >= context.folder.votes_since", "True",
-    VOTING + "may_begin", "folder.blank not in row.stream.signed.blanks", "False")
+    VOTING + "_abstains", "blank not in stream.signed.blanks", "False")
 add("4 a new key has no seat", "a_renewal_of_keys_silences_an_origin",
     VOTING + "_takes_part", "context.me in epoch.bits", "context.me.key in epoch.certificate.index")
 add("4 a peer votes for any number of batches", "a_liar_fills_one_instance",
@@ -326,7 +326,7 @@ add("1 a new connection undoes an answer",
     "an_emptied_member_does_not_wait_again_for_a_peer_that_it_has_caught_up_with",
     "starting.witnesses:Witnesses.awaited", "in self._shown", "in self.heard")
 add("4 a blank folder leaves its own slots", "a_copy_finishes_its_own_slot_beside_a_dead_member",
-    VOTING + "may_begin", "not row.stream.mine", "True")
+    VOTING + "_abstains", "not stream.mine", "True")
 add("5 a held batch of an outranked stream is not vouched for",
     "a_batch_that_is_held_without_a_vote_goes_before_the_next_stream",
     CONTEXT + "has_ended", "is_outranked or ", "")

@@ -190,4 +190,8 @@ add("1 its own old stream is a restore", "a_liar_that_shows_a_members_own_old_st
     "starting.opening:Opening.on_shown", "stream.epoch >= folder.closed or", "True or")
 add("an overfull link is still served", "one_frame_of_requests_queues_a_bounded_answer",
     "rules:Rules.dispatch", "link.is_overfull", "False")
+add("4 a member that abstains waits for heartbeats", "a_blank_member_gets_alarms_at_once_though_it_abstains",
+    "votes.voting:Voting.advance", "self.context.ask(row, slots.asked)", "pass")
+add("9 only the present epoch's liars call for claims", "a_lone_holder_that_is_removed_hands_on_first",
+    SALVAGING + "advance", "context.may_doubt_survivors", "context.entered.has_liars")
 # fmt: on

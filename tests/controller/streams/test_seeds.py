@@ -53,6 +53,7 @@ def test_every_promise_holds_when_restores_and_changes_come_together(first):
         30063079,
         32021528,
         50000813,
+        53007088,
     ],
 )
 def test_the_seeds_that_sweeps_have_failed(seed):

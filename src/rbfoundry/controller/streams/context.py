@@ -87,6 +87,11 @@ class Context:
         """Of the last forced closing. One that a later certificate removes stays one until it has drained."""
         return [peer for peer in self._of_forced if peer.is_seated]
 
+    @property
+    def may_doubt_survivors(self) -> bool:
+        """Whether one survivor may be no honest set. One that is leaving counts only in an earlier epoch."""
+        return bool(self._of_forced) and any(each.has_liars for each in self.open_epochs())
+
     def open_epochs(self) -> list[Epoch]:
         """With the coming ones."""
         return [epoch for number, epoch in self.epochs.items() if number >= self.folder.closed]

@@ -377,7 +377,7 @@ class Rules:
             self.witnesses.forget()  # One that has left may have drained on the lost folder's word.
             for link in list(context.links):
                 self._hang_up(link)
-        if not was_forced and context.entered.has_liars:  # Only a whole status shows all that a survivor has.
+        if not was_forced and context.may_doubt_survivors:  # Only a whole status shows all that one has.
             for link in [link for link in context.links if link.peer in context.survivors]:
                 self._hang_up(link)
         if has_closed:

@@ -44,7 +44,7 @@ class Salvaging:
 
     def advance(self) -> None:
         context = self._context
-        for peer in context.survivors if context.entered.has_liars else ():
+        for peer in context.survivors if context.may_doubt_survivors else ():
             if (context.forced, peer.name) not in self._heard and self._has_spoken(peer):
                 self._take_claims(peer)
         for lane, dues in self._dues.items():

@@ -50,6 +50,7 @@ class Slots:
         self.open_from: float = math.inf  # the first slot in which an instance may begin
         self.settled = 0  # below this slot, no voter needs its votes handed back
         self.proposed = 0  # the own batches that have their instances
+        self.asked = 0  # the count that the peers are to tell of, since this member abstains
         self.swept = 0  # the instances below this slot have ended
 
     def seat(self, me: Peer) -> None:

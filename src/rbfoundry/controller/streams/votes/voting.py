@@ -303,6 +303,9 @@ class Voting:
         for instance in sorted(slots.waiting, key=lambda each: each.slot):
             if self.may_begin(instance):
                 self._begin(instance)
+        if slots.asked <= at.count and at.count in slots.instances and self._abstains(row):
+            slots.asked = at.count + 1  # It needs the others' counts, which would wait for the heartbeat.
+            self.context.ask(row, slots.asked)
         for peer, (start, stop) in list(slots.dropped.items()):
             if start < room:
                 del slots.dropped[peer]
@@ -331,10 +334,13 @@ class Voting:
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
-        may_have_voted = folder.blank and folder.blank not in row.stream.signed.blanks
-        if folder.known[0] < row.stream.epoch or (may_have_voted and not row.stream.mine):
-            return False
-        return self.pacing.admits(row)
+        return folder.known[0] >= row.stream.epoch and not self._abstains(row) and self.pacing.admits(row)
+
+    def _abstains(self, row: Row) -> bool:
+        """Whether a lost folder may have voted in the row."""
+        blank, stream = self.context.folder.blank, row.stream
+        has_liars = self.context.epochs[stream.epoch].has_liars
+        return has_liars and bool(blank) and blank not in stream.signed.blanks and not stream.mine
 
     def _begin(self, instance: Instance) -> None:
         slots, node = instance.slots, instance.node
