@@ -334,7 +334,9 @@ class Voting:
             return False
         if not slots.epoch.has_liars:
             return instance.slot < row.at.held
-        return folder.known[0] >= row.stream.epoch and not self._abstains(row) and self.pacing.admits(row)
+        if folder.known[0] < row.stream.epoch or self._abstains(row):
+            return False
+        return self.pacing.admits(row)
 
     def _abstains(self, row: Row) -> bool:
         """Whether a lost folder may have voted in the row."""
