@@ -16,7 +16,10 @@ from xlsxwriter import Workbook
 
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.questions import mapping_path
+from rbfoundry.fleet.inventory.reader import ReadOptions, read_inventory
 from rbfoundry.study import accepting as module
+from rbfoundry.study.designs import Design, variant_of
+from rbfoundry.study.what_ifs import read_what_if
 from rbfoundry.study.writing import ranges, replacing
 from tests.study.accepts import accepting, edit, files, read, rows, shared
 from tests.study.workbooks import copied, designs, north
@@ -317,20 +320,37 @@ def test_a_new_controller_gets_no_options_of_its_neighbour_and_loses_no_address(
     assert rows(path, "Controllers")[-1] == ("North", "RTU-5", "Alton", "1 crash", None)
 
 
-@pytest.mark.parametrize(("unread", "is_refused"), [("South", True), ("North", False)])
-def test_a_link_of_a_group_on_an_ignored_sheet_is_not_changed(tmp_path, unread, is_refused):
-    """An old copy of the accepted group's own rows is no other group."""
+@pytest.mark.parametrize(
+    ("unread", "suffix", "is_refused"), [("South", "0", True), ("North", "0", True), ("North", "", False)]
+)
+def test_a_link_of_a_group_on_an_ignored_sheet_is_not_changed(tmp_path, unread, suffix, is_refused):
+    """An old copy of the accepted group's own rows is no other group, but a namesake is."""
 
     def decorate(book, *_):
         sheet = book.add_worksheet("Other")
         sheet.write_row(0, 0, CONTROLLERS[0])
         for at, (_, name, *rest) in enumerate(CONTROLLERS[1:], 1):
-            sheet.write_row(at, 0, (unread, f"{name}0", *rest))
+            sheet.write_row(at, 0, (unread, name + suffix, *rest))
 
     path = workbook(tmp_path, decorate, 'sheet."Other" = "ignore"')
     if is_refused:
-        assert_refused(path, 'it would change South on the sheet "Other" too', North=BUY)
+        assert_refused(path, f'it would change {unread} on the sheet "Other" too', North=BUY)
     assert accepting(path, North="within 30 ms" if is_refused else BUY)
+
+
+def test_an_unread_sheet_need_not_have_the_columns_that_were_named(tmp_path):
+    def decorate(book, controllers, _):
+        controllers.write("A1", "Anlage")
+        sheet = book.add_worksheet("Other")
+        sheet.write_row(0, 0, CONTROLLERS[0])
+        for at, (_, name, *rest) in enumerate(CONTROLLERS[1:], 1):
+            sheet.write_row(at, 0, ("South", f"{name}0", *rest))
+
+    path, options = workbook(tmp_path, decorate), ReadOptions({"group": "Anlage"}, ("Controllers", "Links"))
+    design = Design.of(read_inventory(path, options).groups[0], True)
+    variant = variant_of(design, *read_what_if(design, BUY))
+    with pytest.raises(InputError, match="it would change South"):
+        module.accept(path, mapping_path(path), options, {design: variant})
 
 
 def test_a_share_without_hard_links_takes_an_accept(tmp_path, monkeypatch):

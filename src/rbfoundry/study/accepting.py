@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import ExitStack
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 
 from msgspec import structs
@@ -108,10 +109,10 @@ def _require_unread_groups_kept(
     path: Path, options: ReadOptions, inventory: Inventory, read: Contents, drafts: Contents
 ) -> None:
     """A sheet that is ignored or left out may have groups that use the same links."""
-    own = {fold(group.name) for group in inventory.groups}
     of_links = {row.table.sheet.name for rows in inventory.link_rows.values() for row in rows}
-    for sheet in inventory.unread:
-        its = replace(options, sheets=(sheet, *(name for name in inventory.sheets if name in of_links)))
+    for sheet, columns in product(inventory.unread, (options.columns, {}) if options.columns else ({},)):
+        sheets = sheet, *(name for name in inventory.sheets if name in of_links)
+        its = replace(options, sheets=sheets, columns=columns)
         try:
             before = read_inventory(path, its, contents=read)
         except InputError:  # It has no groups.
@@ -119,10 +120,15 @@ def _require_unread_groups_kept(
         after = read_inventory(path, its, contents=read | drafts)
         now = {group.name: _asked(group, after) for group in after.groups}
         for old in before.groups:
-            if fold(old.name) not in own and now.get(old.name) != _asked(old, before):
+            is_a_copy = _controllers(old, before) & _controllers(old, inventory)
+            if not is_a_copy and now.get(old.name) != _asked(old, before):
                 raise InputError(
                     f"it would change {old.name} on the sheet {quoted(sheet)} too, which is not read"
                 )
+
+
+def _controllers(group: Group, inventory: Inventory) -> set[str]:
+    return {fold(entry["controller"]) for entry in inventory.entries.get(fold(group.name), ())}
 
 
 def _asked(group: Group, inventory: Inventory) -> object:
