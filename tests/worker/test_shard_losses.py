@@ -33,9 +33,54 @@ from testbed.known import source
 from testbed.shard.mortal import counted
 from testbed.shard.simulator import SAVING_OFTEN
 from testbed.shard.spaces import GRAPH
+from testbed.shard.storm import totals
 from tests.coordinator.for_sizes import ADA, Lending
 from tests.open_bugs import expect, open_bug
 from tests.shard.runs import run_until
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_check_with_thick_borders_ends_while_workers_die_in_silence_twice_as_often_as_is_noticed(seed):
+    def strike():
+        world.kill(victim := next(victims))
+        world.after(1.2 * timing.silence, partial(world.restart, victim))
+        world.after(timing.silence / 2, strike)
+
+    timing = Timing(silence=2.0, gather=0.3, resend=0.4, abandon=20.0, save=0.2)
+    calm, world = (counted(GRAPH, 6, seed=seed, slice_states=2, timing=timing) for _ in range(2))
+    expected, victims = totals(calm.run().accounts), cycle(world.addresses)
+    world.when(lambda: world.stored > expected[2][0] / 2, strike)
+    while world.director.ending is None:
+        assert world.director.progress().fenced < 12, "it does not end"
+        world.step()
+    assert world.director.progress().fenced > 2 and totals(world.run().accounts) == expected
+
+
+def test_a_director_that_has_fenced_living_workers_in_haste_becomes_patient_again():
+    def stall():
+        world.pause(world.random.choice(world.addresses), 0.6 * SAVING_OFTEN.silence)
+        world.after(SAVING_OFTEN.silence, stall)
+
+    world = counted(GRAPH, 6, slice_states=1, timing=SAVING_OFTEN)
+    for victim in world.addresses[:2]:
+        world.after(0.1, partial(world.kill, victim))
+    world.after(0.7, stall)
+    assert world.run().outcome is Outcome.VERIFIED and 2 < world.director.progress().fenced <= 5
+
+
+def test_progress_counts_a_range_that_has_moved_only_once():
+    world = counted(GRAPH, 3, slice_states=1, timing=SAVING_OFTEN)
+    while world.stored < 1500:
+        world.step()
+    plan, giver = world.director.plan, world.director.plan.members[0]
+    world.pause(giver.address, SAVING_OFTEN.silence / 2)
+    backups = plan.backup_incarnations()
+    world.move({index: backups[index] for index in plan.ranges_of(giver.incarnation)})
+    most = 0
+    while world.director.ending is None:
+        world.step()
+        most = max(most, world.director.progress().states)
+    assert most == world.run().states
 
 
 @open_bug("frequent-losses-stall-a-check")

@@ -175,9 +175,8 @@ class Director:
 
     def progress(self) -> Progress:
         members = self.plan.members if self.plan else ()
-        reports = {
-            m.address: report for m in members if (report := self._members.watches[m.incarnation].report)
-        }
+        watches = {member.address: self._members.watches[member.incarnation] for member in members}
+        reports = {at: w.report for at, w in watches.items() if w.report and w.report.epoch >= w.gave_at}
         settled = self._founders & self.plan.settled_incarnations() if self.plan else set()
         slowest = max(reports, key=lambda at: reports[at].frontier + reports[at].owed, default=None)
         return Progress(
@@ -253,7 +252,7 @@ class Director:
             return [(member.address, end) for member in members]
         recalled = self._members.recalled(self.plan, set(self.workers), self._clock)
         ends: Outgoing = [(member.address, End(self._check, self._epoch)) for member in recalled]
-        lost = self._members.failed(self.plan, self.refusing, self._clock)
+        lost = self._members.failed(self.plan, self.refusing, self._poll_interval, self._clock)
         return ends + self._replace(self.plan, lost | {member.incarnation for member in recalled})
 
     def _replace(self, plan: Plan, lost: set[int]) -> Outgoing:
@@ -313,6 +312,9 @@ class Director:
             detail = f"{name_ranges(hopeless)} changed hands more than {MAX_TENURES} times"
             self.ending = Stopped(Reason.LOST, detail)
             return []
+        owners = self.plan.owner_incarnations() if self.plan else []
+        for giver in self._members.watches.keys() & (owners[index] for index in moves or () if owners):
+            self._members.watches[giver].gave_at = self._epoch
         self.plan = plan
         self._move_at = self._clock + max(SECONDS_BETWEEN_MOVES, 1.5 * self._poll_interval)
         self._invite_at = min(self._invite_at, self._clock + self._invite_interval)

@@ -3,6 +3,7 @@
 A wrong suspicion costs time and nothing else. All times are on the director's clock.
 """
 
+import math
 from collections import Counter
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
@@ -13,6 +14,10 @@ from rbfoundry.shard.messages import Offer, Report, Timing
 from rbfoundry.shard.plan import Epoch, Member, Plan
 
 SECONDS_TO_REINDEX_A_STATE = 1e-7
+HASTE, MOST_HASTE = 12, 8
+"""A check needs moments at which all its members live. So the wait for a silent one is the time since the
+last silence but one over the first, and at least `Timing.silence` over the second."""
+POLLS_PER_PATIENCE = 4
 
 
 @dataclass(slots=True)
@@ -23,6 +28,8 @@ class Watch:
     assigned_at: float
     lent_at: float
     report: Report | None = None
+    gave_at: Epoch = Epoch()
+    """When a range last left it. An earlier report counts that range's states, and so may its new owner's."""
 
     @property
     def longest_stall(self) -> float:
@@ -42,6 +49,10 @@ class Watchlist:
         self._timing = timing
         self._broken_links: set[frozenset[str]] = set()
         """Pairs of addresses that could not reach each other. Neither joins while the other answers."""
+        self._fell_silent: dict[int, float] = {}
+        """When each member was last heard that was fenced for its silence, and has not spoken since."""
+        self._least_patience = timing.silence / MOST_HASTE
+        """It doubles whenever such a member turns out to live, so haste cannot feed on its own mistakes."""
 
     def follow(self, members: Iterable[Member], now: float) -> None:
         """These members have just been sent a new plan."""
@@ -64,9 +75,16 @@ class Watchlist:
                 self.watches[member.incarnation].lent_at = now
         return [m for m in plan.members if now - self.watches[m.incarnation].lent_at > self._timing.silence]
 
-    def failed(self, plan: Plan, refusing: Container[str], now: float) -> set[int]:
+    def failed(self, plan: Plan, refusing: Container[str], poll_interval: float, now: float) -> set[int]:
         """The members that are gone, silent or cut off. Nothing listens at the `refusing` addresses."""
-        return self.lost | self._silent(plan, refusing, now) | self._cut_off(plan, now)
+        patience = min(max(self._patience(now), POLLS_PER_PATIENCE * poll_interval), self._timing.silence)
+        silent = self._silent(plan, refusing, patience, now)
+        self._fell_silent |= {incarnation: self.watches[incarnation].heard_at for incarnation in silent}
+        return self.lost | silent | self._cut_off(plan, now)
+
+    def _patience(self, now: float) -> float:
+        *_, earlier, _ = -math.inf, -math.inf, *sorted(self._fell_silent.values())
+        return max((now - earlier) / HASTE, self._least_patience)
 
     def leaves_out(self, incarnation: int, members: Sequence[Member]) -> bool:
         """A host that cannot allocate what its limit allows counts as lost, unless it is the last."""
@@ -83,6 +101,9 @@ class Watchlist:
         outcasts = [
             o for o in offers if o.plan or o.incarnation in self.fenced or o.incarnation in self.watches
         ]
+        for incarnation in self._fell_silent.keys() & (offer.incarnation for offer in outcasts):
+            del self._fell_silent[incarnation]
+            self._least_patience = min(2 * self._least_patience, self._timing.silence)
         fresh: list[Member] = []
         silent = self._silent_for(self._timing.silence, now)
         answering = [member for member in members if member.incarnation not in silent]
@@ -99,7 +120,7 @@ class Watchlist:
             if now - watch.heard_at > max(seconds, watch.longest_stall)
         }
 
-    def _silent(self, plan: Plan, refusing: Container[str], now: float) -> set[int]:
+    def _silent(self, plan: Plan, refusing: Container[str], patience: float, now: float) -> set[int]:
         """When most shards fall silent together, the director is the likelier one to be cut off.
 
         It does not wait for a worker at which nothing listens. When all the others are waiting for a few
@@ -107,8 +128,8 @@ class Watchlist:
         """
         silent_for, silence = partial(self._silent_for, now=now), self._timing.silence
         dead = {member.incarnation for member in plan.members if member.address in refusing}
-        most = 2 * len(dead | silent_for(silence / 2)) > len(self.watches)
-        silent = silent_for(4 * silence) if most else dead | silent_for(silence)
+        most = 2 * len(dead | silent_for(patience / 2)) > len(self.watches)
+        silent = silent_for(4 * silence) if most else dead | silent_for(patience)
         quiet = silent_for(silence / 4)
         others = [watch.report for one, watch in self.watches.items() if one not in quiet]
         if 0 < len(quiet) < len(others) and all(r and r.waits and r.epoch == plan.epoch for r in others):
