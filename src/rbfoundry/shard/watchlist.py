@@ -6,7 +6,7 @@ A wrong suspicion costs time and nothing else. All times are on the director's c
 import math
 from collections import Counter
 from collections.abc import Container, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from rbfoundry.shard.balance import borders_are_thin
@@ -28,7 +28,7 @@ class Watch:
     assigned_at: float
     lent_at: float
     report: Report | None = None
-    gave_at: Epoch = Epoch()
+    gave_at: Epoch = field(default_factory=Epoch)
     """When a range last left it. An earlier report counts that range's states, and so may its new owner's."""
 
     @property

@@ -115,7 +115,12 @@ class Service:
         compute = partial(submission, request_id, engineer.name, question)
         if question.is_on_network:
             is_brief = not self._coordinator.counts.open_requests and _is_small(question)
-            command = await self._computing.run(question, compute, engineer.name, is_brief)
+            try:
+                command = await self._computing.run(question, compute, engineer.name, is_brief)
+            except InputError:
+                if await self._has_saved(engineer, question, request_id):
+                    return await self.request(request_id, wait)
+                raise
             command = replace(command, id=request_id, engineer=engineer.name)  # It may have been another's.
         else:
             command = compute()
@@ -125,6 +130,14 @@ class Service:
             return self._with_progress(saved)
         _log.info("saved a request", extra={"request": saved.id, "engineer": saved.engineer})
         return await self.request(request_id, wait) if wait else self._with_progress(saved)
+
+    async def _has_saved(self, engineer: api.Engineer, question: api.Question, request_id: str) -> bool:
+        """An earlier release may have taken a network that this one refuses."""
+        try:
+            saved = await self._call(c.GetRequest(request_id))
+        except InputError:
+            return False
+        return (saved.engineer, saved.question) == (engineer.name, replace(question, n=saved.question.n))
 
     async def request(self, request_id: str, wait: float = 0) -> api.Request:
         """Returns the moment that the request closes, or after `wait` seconds."""

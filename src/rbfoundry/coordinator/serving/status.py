@@ -27,7 +27,8 @@ async def gather(coordinator: Coordinator) -> api.Status:
     overview = overview or await coordinator.fresh_overview()
     warnings = list(health.warnings) if health.available else health.explanation.splitlines()
     warnings += overview.warnings
-    warnings += [f"{peer.name} does not answer" for peer in coordinators if peer.state == "unreachable"]
+    absent = (peer.name for peer in coordinators if peer.state == "unreachable")
+    warnings += [f"{name} does not answer for this ledger" for name in absent]
     if overview.learner is None or overview.learner.silent_seconds > LEARNER_SILENT_SECONDS:
         warnings.append("the learner is not heard from: searches go on with the weights that they have")
     if totals and totals.counts.disputes:
@@ -65,7 +66,7 @@ async def _coordinators(
     statuses, overview = [], None
     for number, address in enumerate(coordinator.layout.coordinators, 1):
         name = f"coordinator-{number}"
-        answer = None if number == coordinator.number else await coordinator.ask(number)
+        answer = None if number == coordinator.number else await _ask(coordinator, number)
         if number != coordinator.number and answer is None:
             statuses.append(api.CoordinatorStatus(name, str(address), "unreachable"))
         else:
@@ -73,6 +74,18 @@ async def _coordinators(
             statuses.append(api.CoordinatorStatus(name, str(address), "active" if active else "standby"))
             overview = answer if active else overview
     return tuple(statuses), overview
+
+
+async def _ask(coordinator: Coordinator, number: int) -> Overview | None:
+    """One that was left running through a restore still serves the old ledger, and would never take over."""
+    directory, answer = coordinator.catalog.ledger.directory, await coordinator.ask(number)
+    if (
+        answer
+        and directory.ledger
+        and not await directory.share(coordinator.peers[number - 1], TOTALS_SECONDS)
+    ):
+        return None
+    return answer
 
 
 def samples(coordinator: Coordinator) -> Iterator[Sample]:
