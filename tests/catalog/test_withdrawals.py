@@ -47,6 +47,24 @@ def verify(bench, check_id, build):
     bench.do(c.SaveCheck(bench.stamp, check_id, own.verdict.body, own))
 
 
+@pytest.mark.parametrize("dry_run", [True, False])
+def test_no_call_has_to_list_all_that_relied_on_a_build(bench, service, monkeypatch, dry_run):
+    async def withdraw(_, *arguments, **options):
+        replies.append(await service.withdraw(OPERATOR, *arguments, **options))
+        return replies[-1]
+
+    names, replies, front = tuple(f"k{number}" for number in range(6)), [], StagedService()
+    for name in names:
+        verify(bench, name, "buggy")
+    monkeypatch.setattr("rbfoundry.catalog.work.withdrawals.PAGE_KIB", 4)
+    monkeypatch.setattr("rbfoundry.web.routes.SHORT_SECONDS", 0, raising=False)
+    front.withdraw = withdraw
+    with serving(front) as address, Client(address, TOKEN) as client:
+        whole = client.withdraw("buggy", dry_run)
+    assert (whole.requests, len(whole.keys), whole.dry_run) == (names, 1, dry_run)
+    assert all(len(reply.requests) < len(names) for reply in replies) and len(bench.alarms) == (not dry_run)
+
+
 async def test_a_repeated_withdrawal_still_lists_the_checks(bench, service):
     verify(bench, "k", "buggy")
     first = await service.withdraw(OPERATOR, "buggy", dry_run=False)

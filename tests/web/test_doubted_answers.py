@@ -35,7 +35,7 @@ def call(address, method, path, body=None):
 def test_what_a_call_would_ignore_is_refused_before_it_acts(address, service, method, path, body):
     withdrawn = []
 
-    async def withdraw(engineer, build, dry_run):
+    async def withdraw(engineer, build, *_):
         withdrawn.append(build)
         return {}
 

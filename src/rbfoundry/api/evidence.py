@@ -151,3 +151,5 @@ class Withdrawal(Struct, frozen=True):
     rechecks: int
     requests: tuple[str, ...]
     keys: tuple[str, ...]
+    next: str | None = None
+    """If the lists were cut short, the `after` that asks for the rest."""

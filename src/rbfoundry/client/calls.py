@@ -247,7 +247,16 @@ class Client(Session):
         return self._call("POST", f"audits/{_part(audit_id)}/cancel", api.Cancellation)
 
     def withdraw(self, build: str, dry_run: bool) -> api.Withdrawal:
-        return self._call("GET" if dry_run else "PUT", f"withdrawals/{_part(build)}", api.Withdrawal)
+        def part(method: str, query: str = "") -> api.Withdrawal:
+            call = Call(method, f"/api/v1/withdrawals/{_part(build)}{query}", may_stop_short=True)
+            return self._send(call, lambda got: msgspec.json.decode(got.body, type=api.Withdrawal))
+
+        parts = [part("GET" if dry_run else "PUT")]
+        while parts[-1].next is not None:
+            parts.append(part("GET", f"?{_query(after=parts[-1].next)}"))
+        requests = tuple(dict.fromkeys(name for one in parts for name in one.requests))
+        keys = tuple(dict.fromkeys(key for one in parts for key in one.keys))
+        return msgspec.structs.replace(parts[0], requests=requests, keys=keys, next=None)
 
     def metrics(self) -> bytes:
         return self._send(Call("GET", "/metrics"), _whole_metrics)

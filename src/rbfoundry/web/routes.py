@@ -1,5 +1,6 @@
 """The HTTP API: one route for each call of the cluster's service. docs/api.md describes them."""
 
+import math
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -8,6 +9,9 @@ from rbfoundry import api
 from rbfoundry.api.batches import ASK_NEXT, SentPart
 from rbfoundry.net.http import probe
 from rbfoundry.web.calls import Call, alarm_number, body, reply
+
+SHORT_SECONDS = 1.0
+"""A listing stops after this long if its caller prefers that, and says where to go on."""
 
 _Answer = Callable[[Call], Awaitable[object]]
 
@@ -32,11 +36,16 @@ async def _submit_batch(call: Call) -> api.Batch:
     return await call.service.submit_batch(call.engineer, call.name, part)
 
 
+async def _withdraw(call: Call, dry_run: bool) -> api.Withdrawal:
+    seconds = SHORT_SECONDS if call.request.headers.get("Prefer") == "wait=1" else math.inf
+    return await call.service.withdraw(call.engineer, call.name, dry_run, call.query.after, seconds)
+
+
 async def _list(call: Call) -> object:
     query = call.query.listing(call.query.limit)
     if call.request.headers.get("Prefer") != "wait=1":
         return await call.service.requests(query)
-    part = await call.service.some_requests(query, seconds=1)
+    part = await call.service.some_requests(query, SHORT_SECONDS)
     response = reply(part.requests)
     if part.next is not None:
         response.headers["Rbfoundry-Before"] = part.next
@@ -70,8 +79,8 @@ _ANSWERS: dict[tuple[str, str], _Answer] = {
     ("PUT", "audits/{name}"): lambda call: call.service.start_audit(call.engineer, call.name),
     ("GET", "audits/{name}"): lambda call: call.service.audit(call.name, call.query.wait),
     ("POST", "audits/{name}/cancel"): lambda call: call.service.cancel_audit(call.engineer, call.name),
-    ("GET", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, dry_run=True),
-    ("PUT", "withdrawals/{name}"): lambda call: call.service.withdraw(call.engineer, call.name, False),
+    ("GET", "withdrawals/{name}"): lambda call: _withdraw(call, dry_run=True),
+    ("PUT", "withdrawals/{name}"): lambda call: _withdraw(call, dry_run=False),
 }
 _ASKING = ("POST", "requests"), ("PUT", "requests/{name}"), ("PUT", "checks/{name}")
 _WITH_BODY = *_ASKING, ("PUT", "batches/{name}")
@@ -82,6 +91,7 @@ _PARAMETERS: dict[tuple[str, str], tuple[str, ...]] = {
     ("GET", "checks"): ("engineer", "limit", "before"),
     ("GET", "batches/{name}"): ("after", "wait"),
     ("GET", "atlas"): ("after",),
+    ("GET", "withdrawals/{name}"): ("after",),
     ("GET", "alarms"): ("limit", "before"),
     ("GET", "alarms/{name}"): ("after",),
 }

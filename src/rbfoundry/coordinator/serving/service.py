@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+import msgspec
 from msgspec import Raw
 from msgspec.structs import replace
 
@@ -290,20 +291,33 @@ class Service:
     async def cancel_audit(self, engineer: api.Engineer, audit_id: str) -> api.Cancellation:
         return await self._call(c.CancelTask(audit_id, engineer, only_audit=True))
 
-    async def withdraw(self, engineer: api.Engineer, build: str, dry_run: bool) -> api.Withdrawal:
+    async def withdraw(
+        self,
+        engineer: api.Engineer,
+        build: str,
+        dry_run: bool,
+        after: str | None = None,
+        seconds: float = math.inf,
+    ) -> api.Withdrawal:
+        """It lists what it finds in about that time, since the whole ledger must be read for that."""
         if not (dry_run or engineer.operator):
             raise api.Forbidden("withdrawing a build takes an operator's token; anyone may ask for a dry run")
         if not dry_run:
             await self._call(c.Withdraw(build, engineer.name, build in await asyncio.to_thread(_installed)))
         requests: dict[str, None] = {}
         keys: dict[str, None] = {}
-        start = None
+        try:
+            start = msgspec.json.decode(after, type=tuple[str, str, str]) if after else None
+        except msgspec.DecodeError:
+            raise InputError("expected after to be the `next` of an earlier reply") from None
+        until = time.monotonic() + seconds
         while True:
             page = await self._call(c.PreviewWithdrawal(build, start))
             requests |= dict.fromkeys(page.withdrawal.requests)
             keys |= dict.fromkeys(page.withdrawal.keys)
-            if (start := page.next) is None:
-                return replace(page.withdrawal, dry_run=dry_run, requests=tuple(requests), keys=tuple(keys))
+            if (start := page.next) is None or time.monotonic() >= until:
+                found = replace(page.withdrawal, dry_run=dry_run, requests=tuple(requests), keys=tuple(keys))
+                return replace(found, next=msgspec.json.encode(start).decode()) if start else found
 
     async def alarms(self, limit: int = 100, before: int | None = None) -> list[api.Alarm]:
         """Each has the first page of its requests."""
