@@ -13,6 +13,7 @@ from rbfoundry.language.parse import parse
 from rbfoundry.language.plan_bounds import least_delay, lowest_price
 from rbfoundry.language.tariff import charges, undelayed
 from rbfoundry.search.goal import Limits
+from rbfoundry.search.plans.construction import circuit
 from rbfoundry.search.plans.construction.cases import Cases, Outline
 from rbfoundry.search.plans.construction.construct import Construction
 from rbfoundry.search.plans.construction.search import Constructions
@@ -139,7 +140,20 @@ def test_it_spares_the_busiest_senders_under_a_limit_on_sends():
     assert limited < free - 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md: its circuits are mostly too large for a file")
+def test_a_plan_with_too_many_rules_is_as_right_once_its_nodes_deliver_on_their_own_word(monkeypatch):
+    problem = ring([3] * 4, THREE_CRASH_OR_TWO_LIE)
+    layout, random = Layout(problem), Random(0)
+    cases = Cases(layout)
+    outline = Constructions(layout, Voting(layout, random), random)._outline(cases, 100_000)
+    finished((construction := Construction(cases, outline, random)).run())
+    plain = construction.circuit.rules(True)
+    monkeypatch.setattr(circuit, "MAX_RULES", len(plain) - 1)
+    short = construction.circuit.rules(True)
+    first, second = (PlanReferee(problem, Limits(), patient_check) for _ in range(2))
+    assert len(short) < len(plain) and first.judge_rules(plain) == second.judge_rules(short)
+    assert_proven(problem, *second.harvest.found)
+
+
 def test_a_ring_of_sixteen_with_six_links_each_gets_a_plan_in_a_few_tries():
     assert offers(ring([1] * 16, THREE_CRASH_OR_TWO_LIE, reach=3), 1500)
 

@@ -42,7 +42,7 @@ from testbed.networks.known import problem_of
 from testbed.networks.topologies import ring
 from tests.search.on_networks import ANY, assert_proven, finished, patient_check, searching, until
 
-BRIEF = Budget(math.inf, 1, math.inf)
+BRIEF = Budget(math.inf, 0.25, math.inf)
 SHELF = "byzantine:1,crash:1"
 
 

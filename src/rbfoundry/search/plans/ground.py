@@ -58,6 +58,11 @@ class Ground:
     def is_dense(self) -> bool:
         return self.suits_committees and self.writers >= DENSE_WRITERS
 
+    @property
+    def size(self) -> float:
+        """It is 1 for 14 nodes, and a quarter for 7."""
+        return (self.layout.n / _USUAL_SIZE) ** 2
+
     @cached_property
     def difficulty(self) -> float:
         """A factor in the lengths of runs and of the search. It is 1 for 14 nodes that need 4 writers."""

@@ -65,10 +65,14 @@ class Layout:
         """Whether the origin may deliver at once, since that counts only if it is correct."""
         return not any(one.uniform and one.crashers & ORIGIN for one in self.placements)
 
-    @property
+    @cached_property
     def origin_relays(self) -> bool:
-        """Whether a wiring's origin may send a second signal, on hearing that another has the value."""
-        return self.sure_of_itself and not any(self.adversary.liar_sets)
+        """Whether a wiring's origin may send a second signal, on hearing that others have the value.
+
+        Against liars that says more than its broadcast only if it can crash while another node lies.
+        """
+        may_crash = any(one.liars and one.crashers & ORIGIN for one in self.placements)
+        return not any(self.adversary.liar_sets) or (self.sure_of_itself and may_crash)
 
     @property
     def relays_final(self) -> bool:

@@ -12,6 +12,7 @@ _GAP_POWER = 0.75  # of the share by which the price is above the lower bound
 _IDLE, _MOST_IDLE = 0.5, 2  # a factor for each run of the best line that has gained nothing
 _EXCESS, _LEAST_EXCESS, _MOST_EXCESS = 4.5, -0.2, 0.3  # for the share by which it is above the forecast
 _FAILING = 0.5  # for the share of the repairs that ended with flaws
+_LEAST_EFFORT = 8  # times the usual steps, for 14 nodes: journal/search/dearer-than-0.7.md
 _FIRST_BULKY = 3000
 _FIRST_CHECK, _CHECK_GROWTH, _LEAST_CHECK_GAP = 700, 1.3, 40
 
@@ -23,6 +24,7 @@ class Budget(NamedTuple):
     latest. With a `patience` of 4 it goes on four times as long, and with `math.inf` it uses all the
     `seconds`. A search that has no such plan goes on until `seconds_for_first`. It is more patient the more
     groups its plan is `worth`: one origin of twelve is 1/12, and all the origins of 80 groups are 80.
+    However little it is worth, it tries enough starts that its price seldom depends on its luck.
     """
 
     seconds: float = 20.0
@@ -45,7 +47,8 @@ class Stopping:
 
     def __init__(self, ground: Ground, budget: Budget) -> None:
         worth = min((budget.worth / _USUAL_WORTH) ** _WORTH_POWER, _MOST_WORTH)
-        self._steps = ground.tactics.usual_steps * math.sqrt(ground.difficulty) * worth * budget.patience
+        effort = max(math.sqrt(ground.difficulty) * worth, _LEAST_EFFORT * ground.size)
+        self._steps = ground.tactics.usual_steps * effort * budget.patience
         self._bound = max(floors(ground.problem).price, 1)
         self._bulky_due = _FIRST_BULKY
         self._check_due: float = _FIRST_CHECK if budget.patience < math.inf else 0

@@ -9,7 +9,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from rbfoundry.core.network import MAX_NETWORK_NODES
-from rbfoundry.core.protocol import MAX_TYPES, Action, Rule, Test, ranks
+from rbfoundry.core.protocol import MAX_RULES, MAX_TYPES, Action, Rule, Test, ranks
 
 VOTE, READY, DONE = STAGES = range(3)
 """The types of the three stages. The other types only forward."""
@@ -151,14 +151,22 @@ class Circuit(NamedTuple):
         )
 
     def rules(self, delivers_at_once: bool) -> list[Rule]:
+        """If they would not fit in a file, a node that says it is done delivers on hearing that itself."""
+        rules = self._rules(delivers_at_once, echoes=False)
+        return rules if len(rules) <= MAX_RULES else self._rules(delivers_at_once, echoes=True)
+
+    def _rules(self, delivers_at_once: bool, *, echoes: bool) -> list[Rule]:
         """A stage after the vote has one value, so it takes no lock, and a proof need not try each."""
         readers, places = self.readers(), defaultdict[Rule, int](int)
         places[Rule(0, (), Action.DELIVER)] = int(delivers_at_once)
         for signal, triggers in self.triggers.items():
             action = Action.SEND if signal.type == VOTE or signal in self.sources else Action.RELAY
-            for tests in triggers:
-                if signal in readers:
-                    places[Rule(0, tests, action, signal.type, readers[signal])] |= 1 << signal.node
-                if signal.type == DONE and not (delivers_at_once and signal.node == 0):
-                    places[Rule(0, tests, Action.DELIVER)] |= 1 << signal.node
+            at, to = 1 << signal.node, readers.get(signal, 0)
+            deliveries = triggers * (signal.type == DONE and not (delivers_at_once and signal.node == 0))
+            if echoes and to and len(deliveries) > 1:
+                to, deliveries = to | at, ((Test(DONE, 1, at),),)
+            for tests in triggers if to else ():
+                places[Rule(0, tests, action, signal.type, to)] |= at
+            for tests in deliveries:
+                places[Rule(0, tests, Action.DELIVER)] |= at
         return [rule._replace(at=at) for rule, at in places.items() if at]

@@ -17,6 +17,7 @@ from rbfoundry.search.plans.construction.circuit import DONE, Circuit, StuckErro
 from rbfoundry.search.plans.construction.construct import Construction
 from rbfoundry.search.plans.construction.tables import size_of
 from rbfoundry.search.plans.layout import Layout
+from rbfoundry.search.plans.links import DENSE_WRITERS, fewest_writers
 from rbfoundry.search.plans.referee import SWEPT_COUNTERS, SWEPT_RULES
 from rbfoundry.search.plans.voting import Voting
 
@@ -43,12 +44,14 @@ class Constructions:
             construction = Construction(cases, outline, self._random)
             with suppress(StuckError):
                 for _ in construction.run():
-                    steps += 1
+                    if (steps := steps + 1) >= due and waiting:
+                        offer(waiting)
+                        waiting, due = [], 2 * steps
                     yield
                 rules = construction.circuit.rules(layout.sure_of_itself)
                 if len(rules) <= MAX_RULES and (bulk := _bulk(construction.circuit)) <= smallest:
                     waiting, smallest = rules, max(bulk, 1)
-            if waiting and (smallest == 1 or steps >= due):
+            if waiting and smallest == 1:
                 offer(waiting)
                 waiting, due = [], 2 * steps
 
@@ -56,7 +59,8 @@ class Constructions:
         """The fewest near nodes that the faults allow, and then some more, while the tables stay small."""
         layout, random, n = self._layout, self._random, self._layout.n
         has_vote = any(liars & ORIGIN for liars in cases.forgers)
-        order = self._timely_order(cases) if layout.limit and has_vote else self._voting.by_distance()[1:]
+        is_tight = has_vote and (layout.limit or fewest_writers(layout) >= DENSE_WRITERS)
+        order = self._close_order(cases) if is_tight else self._voting.by_distance()[1:]
         voters = mask(self._voting.fewest(order)) if has_vote else 0
         hostile = family_of((one.faulty for one in cases.hostile), n)
         unsure = unions(family_of(layout.silent_sets, n), hostile, n)
@@ -79,10 +83,13 @@ class Constructions:
         is_hasty = has_vote and size_of(cases.hostile_blocks(voters)) <= lanes
         return Outline(voters, core, not is_mixed or random.random() < 0.5, is_hasty, bool(self._most_sends))
 
-    def _timely_order(self, cases: Cases) -> list[int]:
-        """Of the nodes but the origin. If tries are quick it is often random, as faults change delays."""
+    def _close_order(self, cases: Cases) -> list[int]:
+        """Of the nodes but the origin. Voters that are close together need the fewest forwarders.
+
+        Under a limit on delay it is often random if tries are quick, since faults change delays.
+        """
         random, sites = self._random, self._layout.sites
-        if len(cases.hostile) <= _FEW_PLACEMENTS and random.random() < 0.5:
+        if self._layout.limit and len(cases.hostile) <= _FEW_PLACEMENTS and random.random() < 0.5:
             return [node for site in random.sample(sites, len(sites)) for node in ranks(site & ~ORIGIN)]
         return min((self._voting.by_distance()[1:] for _ in range(next(self._draws))), key=self._delay_of)
 

@@ -19,10 +19,10 @@ from rbfoundry.search.plans.solving import Budget, solve
 from rbfoundry.search.plans.tactics import PlanTactics
 from rbfoundry.system.durable import locked, write_file
 
-# A library must not stay with what it found first, so training runs warmer, and now and then far longer.
-_BRIEF = Budget(8, 2, 5), PlanTactics(opening=2, warmth=0.55, fresh_odds=0.1, variant_odds=0.25)
+# A library must not stay with what it found first, so training now and then runs far longer, and warmer.
+_BRIEF = Budget(8, 0.25, 5), PlanTactics(opening=2)
 _DEEP = (
-    Budget(12, 15, 5),
+    Budget(12, 2, 5),
     PlanTactics(
         opening=2,
         first_steps=200,
