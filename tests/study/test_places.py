@@ -44,6 +44,18 @@ def test_a_new_study_waits_one_turn_at_most_behind_endless_ones():
     assert any("new" in places.deal([*endless, "new"], 5000 + wait) for wait in (0, FIRST_TURN_SECONDS))
 
 
+@pytest.mark.parametrize("gap", [4, 45])
+def test_a_study_that_gave_way_gets_an_unbroken_run_beside_endless_and_ever_new_ones(gap):
+    places, endless, had = Places(), [f"long{number}" for number in range(MOST_RUNNING)], 0
+    places.deal(["old"], 0)
+    for now in range(3600, 3600 + 3000):
+        small = [f"small{now // gap}"] * (now % gap < 3)
+        had = had + 1 if "old" in places.deal(["old", *endless, *small], now) else 0
+        if had == 200 and now > 3600 + 200:
+            return
+    pytest.fail("it starved")
+
+
 def test_no_study_is_interrupted_while_none_waits():
     places, names = Places(), [f"s{number}" for number in range(MOST_RUNNING)]
     assert places.deal(names, 0) == places.deal(names, 1e6) == set(names)
