@@ -1,6 +1,6 @@
 # A discarded fault model or forced closing still binds the members
 
-Status: fixed
+Status: fixed where it could cost a right answer
 
 Rank 1. Found by a reading of `keys` during the testing of changes and upgrades.
 
@@ -8,6 +8,6 @@ Rank 1. Found by a reading of `keys` during the testing of changes and upgrades.
 
 **Cause.** The next certificate followed the mistake, and so had to carry it.
 
-**Fix.** Such a mistake is replaced under its own number. See [the decisions](../controller/last-gaps-in-changes.md).
+**Fix.** Such a mistake is replaced by a copy of the good certificate. Among plain crashes it is still passed over, so its strong set counts until the closing. See [the decisions](../controller/last-gaps-in-changes.md).
 
-**Test.** The last two in tests/controller/certificates/test_discarding.py.
+**Test.** tests/controller/certificates/test_discarding.py, whose last test is expected to fail.

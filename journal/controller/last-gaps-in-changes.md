@@ -19,7 +19,13 @@ The tallies are a further field of the archive's header, which is left out if th
 
 `--discard` signs the next number, so that a member which was given the mistake after all can go on. But then every member gets the mistake too.
 
-The first guess was a field that marks it as discarded. That cannot work: a Byzantine member can pass on the mistake without its successor, and a forced closing takes effect as soon as it is read. So a certificate with other faults, another network or a forced closing must stay on the operator's desk, and its number is signed again. The risk of a rival then needs two slips, the mistake and a false `--discard`, while the old way needed one slip and a fault that the model allows. Other mistakes are passed over as before.
+The first guess was a field that marks it as discarded. That cannot work: a Byzantine member can pass on the mistake without its successor, and a forced closing takes effect as soon as it is read. So such a certificate must stay on the operator's desk, and its number is signed again.
+
+The first version did that for every change of faults, and told the operator to delete the mistake. An independent test as a new operator then gave a member the mistake first. The members refused the new files but showed the expected number, the only copy of their certificate was deleted, and none could start again. Three things changed:
+
+- Only a mistake that could cost a right answer is replaced: a forced closing, or other faults where the group has Byzantine ones or `uniform`. Among plain crashes it costs only waits, and is passed over.
+- A copy of the good certificate takes the mistake's number, and the new one follows it. So members that have the mistake never show the expected epoch.
+- The mistake is kept beside the new files, and the members' refusal names that file as the way on.
 
 ## The log's head
 

@@ -1,8 +1,11 @@
 """A mistake can be taken back whatever it changed."""
 
+import shutil
+
 import pytest
 
-from tests.controller.certificates.commands import follow, group_in, provision, run
+from rbfoundry.core.errors import InputError
+from tests.controller.certificates.commands import LIAR, MEMBERS, follow, group_in, provision, run
 
 
 def test_a_certificate_that_named_a_new_operator_is_discarded_with_that_key():
@@ -24,7 +27,7 @@ def test_more_removals_than_the_group_has_faults_are_taken_back_one_at_a_time():
 def test_a_discarded_fault_model_or_forced_closing_binds_nobody(mistake):
     provision()
     follow("mistake", "one", *mistake)
-    assert "replaces the discarded epoch 2" in follow("two", "one", "--discard")
+    assert "never shows epoch 3" in follow("two", "one", "--discard")
     assert {(each.faults, each.force) for each in group_in("two").chain} == {(("byzantine:1",), False)}
     assert "signed already" in follow("three", "mistake", code=2)
     follow("three", "two")
@@ -34,6 +37,26 @@ def test_a_group_goes_on_from_a_replaced_epoch_that_it_had_been_given_after_all(
     provision()
     follow("given", "one", "--fault", "crash:1")
     follow("slip", "one", "--discard")
-    follow("three", "given", "--discard")
-    assert group_in("three").certificates[:2] == group_in("given").certificates
+    running = group_in("given").chain
+    shutil.rmtree("given")
+    with pytest.raises(InputError, match=r"after the discarded\.json"):
+        running.extended(group_in("slip").chain)
+    run("keys", "three", "--after", "slip/discarded.json", "--discard", *LIAR)
+    assert running.extended(group_in("three").chain).latest.faults == ("byzantine:1",)
     follow("four", "three")
+
+
+def discard_more_crashes():
+    run("keys", "one", *MEMBERS, "--fault", "crash:1")
+    follow("mistake", "one", "--fault", "crash:2")
+    follow("two", "one", "--discard")
+    return group_in("two")
+
+
+def test_a_member_that_was_given_other_crashes_after_all_takes_the_next_certificate():
+    assert discard_more_crashes().certificates[:2] == group_in("mistake").certificates
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/discarded-model-binds.md")
+def test_discarded_crashes_make_no_member_wait_for_more_peers():
+    assert {each.faults for each in discard_more_crashes().chain} == {("crash:1",)}

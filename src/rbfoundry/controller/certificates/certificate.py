@@ -330,7 +330,10 @@ class Chain:
             raise InputError(f"{what} was changed, or not signed by the group's operator")
         if before is not last or new.previous != last.digest:
             number = last.number if before is last else new.number
-            raise Conflict(f"the operator of group {last.name} has signed two different epochs {number}")
+            raise Conflict(
+                f"the operator of group {last.name} has signed two different epochs {number}. If one was "
+                "discarded though members had it, sign the next after the discarded.json that `keys` kept"
+            )
         if (new.name, new.share) != (last.name, last.share):
             raise InputError(f"{what} has another name or share than the group's first epoch")
         for member in new.members:

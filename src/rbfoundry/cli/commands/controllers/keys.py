@@ -4,7 +4,6 @@ import os
 import re
 from collections.abc import Iterable
 from contextlib import ExitStack
-from functools import reduce
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -13,7 +12,8 @@ import click
 from rbfoundry.cli.options import FILE, FOLDER, by_name, file_option, named_pairs, network_option
 from rbfoundry.cli.terminal import paragraph, printable, table
 from rbfoundry.controller.bundle import Bundle, load_bundle
-from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE, Certificate, Conflict, Entry
+from rbfoundry.controller.certificates import discarding
+from rbfoundry.controller.certificates.certificate import DEFAULT_SHARE, Entry
 from rbfoundry.controller.certificates.changes import (
     UnsafeChange,
     check_open_epochs,
@@ -21,6 +21,8 @@ from rbfoundry.controller.certificates.changes import (
     exposure,
 )
 from rbfoundry.controller.certificates.closing import Drained
+from rbfoundry.controller.certificates.discarding import DISCARDED_FILE, Discarded
+from rbfoundry.controller.certificates.files import write_json
 from rbfoundry.controller.certificates.keyring import OPERATOR_KEY, AlreadySigned, Keyring, Record
 from rbfoundry.controller.certificates.signing_keys import (
     has_passphrase,
@@ -147,16 +149,17 @@ def command(
     on_network = _network(network, faults, last, protocol)
     previous, next_key = None, operator
     records: list[Record] = []
-    discarded: tuple[Certificate, ...] | None = ()
+    discarded = Discarded()
     if after and isinstance(last, Group):
         if share is not None and share << 20 != last.certificate.share:
             raise InputError(f"--share is {share}: the first epoch has fixed the group's share")
         key_file, next_key = operator or after.with_name(OPERATOR_KEY), new_operator
-        previous = Group.of(last.chain, Keyring.beside(after, last.names, key_file).in_memory())
+        keyring = Keyring.beside(after, last.names, key_file).in_memory()
+        previous = Group.of(last.chain, keyring)
         previous = previous.with_drained([*(last.drained or ()), *_closing_in(closing, last)])
         records = Record(key_file).with_copies() if discard else [Record(key_file)]
         if discard:
-            discarded = _discarded(last, records)
+            discarded = discarding.discard(last.chain, records, keyring.operator())
         if new_operator and all(
             one.folder.resolve() != Record(new_operator).folder.resolve() for one in records
         ):
@@ -179,7 +182,7 @@ def command(
         follows=key_sets(last),
         gone=gone,
         archive=_digest(archive, last) if archive and last else None,
-        discarded=discarded or (),
+        discarded=discarded.passed_over,
     )
     check_servable(group.certificate)
     if after and previous:
@@ -191,16 +194,19 @@ def command(
     try:
         with ExitStack() as recording:
             for record in records:
-                recording.enter_context(record.adding(group.chain, replaces=discarded is None))
+                recording.enter_context(record.adding(group.chain, replaces=bool(discarded.replaced)))
             save_group(folder, group, keys, with_operator=not elsewhere, locks=locks)
+            if discarded.replaced:
+                write_json(folder / DISCARDED_FILE, Group.of(discarded.replaced))
             if records and not elsewhere:
                 records[0].note_copy(folder / OPERATOR_KEY)
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, elsewhere or folder / OPERATOR_KEY)
-    if discarded is None:
+    if discarded.replaced:
         paragraph(
-            f"It replaces the discarded epoch {group.epoch}. Delete those files, and give them to nobody."
+            "Give no member the discarded files. If one has them after all, it refuses these, and never "
+            f"shows epoch {group.epoch}. Then sign again with `--after {folder / DISCARDED_FILE} --discard`."
         )
     if locks and keys:
         paragraph("The key files are locked by its passphrase. Copy each out with `rbfoundry fleet export`.")
@@ -220,25 +226,6 @@ def _require_closing(after: Path, previous: Group, group: Group) -> None:
         "running member's group.json with --closing. If health shows that the closing still waits for a dead "
         "member, name that with --gone"
     )
-
-
-def _discarded(last: Group, records: list[Record]) -> tuple[Certificate, ...] | None:
-    """Those that the next certificate passes over, or None if it must take their place.
-
-    Members trust each certificate that they are shown until its epoch closes, and obey a forced closing at
-    once. So a mistake in either must never reach them.
-    """
-    try:
-        signed = reduce(lambda chain, record: record.extending(chain), records, last.chain).after(last.epoch)
-    except Conflict:  # An epoch was replaced, although members had been given it.
-        return None
-    good = last.certificate
-    is_harmless = all(
-        (each.faults, each.layout) == (good.faults, good.layout)
-        and (each.archive != good.archive or not each.force)
-        for each in signed
-    )
-    return signed if is_harmless else None
 
 
 def _closing_in(path: Path | None, last: Group) -> tuple[Drained, ...]:
