@@ -358,6 +358,17 @@ def test_a_timed_search_whose_last_turn_is_lost_finds_what_that_turn_would_have(
     assert prices(world.answer_to("r")) == [price(DEAR)]
 
 
+def test_the_searcher_that_makes_up_for_lost_ones_may_be_less_lucky():
+    (world := Rivals(2)).findable = {None: [Findable(DEAR, 4.75)]}
+    world.send("r", question(seconds=5))
+    world.run(4.25)
+    world.findable = {None: [Findable(DEAR, 15)]}
+    world.lose_all()
+    world.restart("w0")
+    world.restart("w1")
+    assert prices(world.answer_to("r")) == [price(DEAR)]
+
+
 def as_saved_by_0_8(world, name, **fields):
     """A coordinator takes over a request and a search that name no aims."""
     tables = Tables(transaction := Transaction(world.ledger.table))

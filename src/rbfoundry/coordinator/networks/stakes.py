@@ -20,6 +20,8 @@ from rbfoundry.coordinator.progress import unfinished
 
 AMPLE_SECONDS = 3600.0
 """Only a turn that has a limit in seconds goes on with the searcher of a `--time`."""
+SLACK = 4
+"""One searcher makes up for all that a fault took. The luckiest of those may have been this much quicker."""
 
 
 class Need(NamedTuple):
@@ -202,7 +204,7 @@ class Stake:
     def _lifetime(self) -> float:
         """The CPU time that one searcher must have had, before the request may end without a plan."""
         seconds = self.question.seconds or math.inf
-        least = seconds if self.has_lost_a_turn else policy.as_asked(seconds, False).cpu_seconds
+        least = SLACK * seconds if self.has_lost_a_turn else policy.as_asked(seconds, False).cpu_seconds
         return min(least, policy.PATIENCE_CPU)
 
     @property
