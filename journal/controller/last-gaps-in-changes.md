@@ -23,7 +23,7 @@ The first guess was a field that marks it as discarded. That cannot work: a Byza
 
 The first version did that for every change of faults, and told the operator to delete the mistake. An independent test as a new operator then gave a member the mistake first. The members refused the new files but showed the expected number, the only copy of their certificate was deleted, and none could start again. Three things changed:
 
-- Only a mistake that could cost a right answer is replaced: a forced closing, or other faults where the group has Byzantine ones or `uniform`. Among plain crashes it costs only waits, and is passed over.
+- A forced closing is replaced, and so are other faults where the group has Byzantine ones or `uniform`. Among plain crashes they cost only waits, and are passed over. The same test later showed that [a key which the mistake took away](../bugs/discarded-typo-stops-the-group.md) must be a reason too.
 - A copy of the good certificate takes the mistake's number, and the new one follows it. So members that have the mistake never show the expected epoch.
 - The mistake is kept beside the new files, and the members' refusal names that file as the way on.
 

@@ -6,6 +6,7 @@ import pytest
 
 from rbfoundry.core.errors import InputError
 from tests.controller.certificates.commands import LIAR, MEMBERS, follow, group_in, provision, run
+from tests.controller.migration.upgraded import unpack
 
 
 def test_a_certificate_that_named_a_new_operator_is_discarded_with_that_key():
@@ -15,12 +16,23 @@ def test_a_certificate_that_named_a_new_operator_is_discarded_with_that_key():
     assert (group_in("again").epoch, group_in("again").certificate.members[0].prefixes) == (3, None)
 
 
-def test_more_removals_than_the_group_has_faults_are_taken_back_one_at_a_time():
+@pytest.mark.parametrize("mistake", [["--remove", "f", "--remove", "g"], ["--new-key", "f"]])
+def test_a_mistake_that_took_keys_away_is_taken_back_and_stops_no_member(mistake):
     run("keys", "one", *(f"{name}=h:{port}" for port, name in enumerate("abcdefg", 1)), "--fault", "crash:1")
-    follow("mistake", "one", "--remove", "f", "--remove", "g")
-    follow("again", "one", "--discard", code=2)
-    follow("again", "one", "--discard", "--remove", "g")
-    assert group_in("again").names == list("abcdef")
+    follow("mistake", "one", *mistake)
+    follow("again", "one", "--discard", "--new-key", "a")
+    first, again = group_in("one").certificate, group_in("again")
+    assert (again.certificate.keys[1:], again.chain.gone()) == (first.keys[1:], {first.keys[0]})
+
+
+def test_an_upgrade_is_passed_over_whatever_else_it_changed():
+    """Members have been given it, if they have refused its archive."""
+    unpack("0.7.0")
+    run("archive", "archive", "now/group.json", "--empty")
+    follow("mistake", "now", "--archive", "archive", "--fault", "crash:1", "--new-key", "a")
+    follow("again", "now", "--archive", "archive", "--discard")
+    again = group_in("again")
+    assert (again.certificates[:-1], again.closed_before) == (group_in("mistake").certificates, again.epoch)
 
 
 @pytest.mark.parametrize("mistake", [["--fault", "crash:1"], ["--close"]])

@@ -149,16 +149,16 @@ def test_prefixes_and_the_share_are_taken_over_and_force_is_not():
 
 def test_one_number_is_signed_once_even_if_the_operator_discards_it():
     first = provision("--prefix", "a=ALARM").certificate
-    follow("two", "one", "--remove", "c", "e=h:1", "--prefix", "a=")
+    follow("two", "one", "e=h:1", "--prefix", "a=")
     mistake = group_in("two").certificate
     shutil.rmtree("two")
     assert "signed already" in follow("two", "one", "b=h:2", code=2)
     assert not Path("two").exists()
-    assert "earlier keys of c, e" in follow("two", "one", "b=h:2", "--discard")
+    assert "earlier keys of e" in follow("two", "one", "b=h:2", "--discard")
     *earlier, right = group_in("two").certificates
-    assert (earlier, {*right.gone}) == ([first, mistake], {first.keys[2], mistake.keys[3]})
+    assert (earlier, {*right.gone}) == ([first, mistake], {mistake.keys[4]})
     assert (right.names, right.faults, right.members[0]) == (first.names, first.faults, first.members[0])
-    assert [old == new for old, new in zip(first.keys, right.keys, strict=True)] == [True, True, False, True]
+    assert right.keys == first.keys
     assert "signed already" in follow("other", "one", "b=h:3", code=2)
 
 
@@ -277,3 +277,9 @@ def test_a_second_key_is_not_replaced_before_the_first_replacement_has_closed(fi
         pretty(two.with_drained(Drained.of(own, two.certificate) for own in keys))
     )
     follow("three", "two", "--new-key", "d", "--closing", "closed.json")
+
+
+def test_a_member_that_dies_before_a_closing_can_be_written_off():
+    run("keys", "one", *MEMBERS, "e=h:1", "--fault", "crash:1")
+    follow("two", "one", "--new-key", "a")
+    follow("three", "two", "--gone", "e")

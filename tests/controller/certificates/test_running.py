@@ -182,13 +182,12 @@ def test_a_forced_closing_brings_back_a_group_that_has_lost_too_many(devices):
     devices.assert_spreads("a", "abef")
 
 
-def test_the_group_passes_over_a_discarded_epoch(devices):
+@pytest.mark.parametrize("mistake", [[], ["--remove", "c"]])
+def test_the_group_passes_over_a_discarded_epoch(devices, mistake):
     begin(devices)
-    follow("mistake", "one", "--remove", "c", devices.address["e"], *BUNDLE)
+    follow("mistake", "one", *mistake, devices.address["e"])
     follow("right", "one", "--discard", *BUNDLE)
-    devices.reload("right", "abd")
-    assert devices.processes["c"].wait(PATIENCE_SECONDS) == 3
-    devices.start("right", "c")
+    devices.reload("right", "abcd")
     devices.settle("abcd")
     devices.assert_spreads("c", "abcd")
 

@@ -112,10 +112,12 @@ def check_changes_since(earlier: Certificate, chain: Chain) -> None:
 def check_open_epochs(before: Chain, closed: int, chain: Chain) -> None:
     """For an operator who cannot ask the members, and whose files show `closed` as the first open epoch.
 
-    To write off a key that has left already is its word that the closing waits for a dead member.
+    Writing off a dead member stops nobody. To write off a key that has left already is the operator's word
+    that the closing waits for such a member.
     """
     last, new = before.latest, chain.latest
-    if new.force or set(last.keys) <= set(new.keys):
+    dead = {member.key for member in last.members if member.key in new.gone and member.name not in new.names}
+    if new.force or set(last.keys) <= {*new.keys, *dead}:
         return
     written_off = {before.name_of(key) for key in new.gone if key not in last.index}
     if written_off <= {None, *new.names}:

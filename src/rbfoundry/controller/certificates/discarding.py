@@ -1,7 +1,8 @@
 """Takes back the certificates that were signed after a good one, on the operator's word that nobody has them.
 
 The next certificate passes over a mistake, so that a member which has it after all can go on. But all members
-then get the mistake, and trust it until its epoch closes. So one that could cost a right answer is replaced.
+then get the mistake, and trust it until its epoch closes. So one that could cost a right answer, or
+stop a member, is replaced.
 """
 
 from collections.abc import Sequence
@@ -44,8 +45,13 @@ def discard(good: Chain, records: Sequence[Record], key: Ed25519PrivateKey) -> D
 
 
 def _is_harmful(mistake: Certificate, good: Certificate) -> bool:
-    """Among plain crashes, another fault model can only make members wait."""
-    if mistake.force and mistake.archive == good.archive:
+    """Among plain crashes, another fault model can only make members wait.
+
+    An upgrade that is signed again closes the mistake at once, and is in every member's files.
+    """
+    if not good.generation:
+        return False
+    if (mistake.force and mistake.archive == good.archive) or set(good.keys) - set(mistake.keys):
         return True
     quorums = Quorums(good)
     is_other = (mistake.faults, mistake.layout) != (good.faults, good.layout)
