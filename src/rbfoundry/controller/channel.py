@@ -15,7 +15,8 @@ Knows nothing of what frames hold, or of what happens after the connection is lo
 import asyncio
 import hmac
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Annotated, cast
 
@@ -99,6 +100,10 @@ class Owner:
     def on_open(self, channel: "Channel") -> None:
         pass
 
+    def split(self, frame: bytes) -> Iterable[bytes]:
+        """The frames that `on_frame` gets for one that has come. Others have their turns between them."""
+        return (frame,)
+
     def on_frame(self, channel: "Channel", frame: bytes) -> None:
         pass
 
@@ -136,6 +141,7 @@ class Channel(asyncio.Protocol):
         self._buffer, self._read_at = bytearray(), self.heard_at
         self._pause: asyncio.TimerHandle | None = None
         self._copies: Copies | None = None
+        self._parts: deque[bytes] = deque()  # of frames that have come, and wait for their turn
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -170,6 +176,8 @@ class Channel(asyncio.Protocol):
         if self.is_open and self.transport is not None and (opening := self._opening) is not None:
 
             def unseal(number: int, data: bytes) -> bytes:
+                if self._parts:
+                    raise BlockingIOError("the frame must wait, and so come over TCP")
                 return opening.decrypt(number.to_bytes(12), data, None)
 
             with suppress(OSError):
@@ -210,7 +218,12 @@ class Channel(asyncio.Protocol):
 
     def _read_until(self, deadline: float) -> None:
         buffer = self._buffer
-        while len(buffer) >= LENGTH_BYTES and not self.closed.is_set():
+        while (self._parts or len(buffer) >= LENGTH_BYTES) and not self.closed.is_set():
+            if self._parts:
+                self._owner.on_frame(self, self._parts.popleft())
+                if self.pause_seconds or time.monotonic() > deadline:
+                    return self._take_turns()
+                continue
             end = LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES])
             if end > self._longest:
                 self._refuse("it sent a frame that is too large")
@@ -229,13 +242,13 @@ class Channel(asyncio.Protocol):
                 self._refuse("a frame was tampered with")
                 return
             self._take(frame)
-            if self.pause_seconds or (buffer and time.monotonic() > deadline):
+            if self._pause or self.pause_seconds or (buffer and time.monotonic() > deadline):
                 self._take_turns()
                 return
 
     def _take_turns(self) -> None:
         """Stop reading at least until every other connection has had its turn."""
-        if self.transport is not None and not self.transport.is_closing():
+        if self._pause is None and self.transport is not None and not self.transport.is_closing():
             self.transport.pause_reading()
             self._pause = asyncio.get_running_loop().call_later(self.pause_seconds, self._resume)
             self.pause_seconds = 0.0
@@ -320,8 +333,12 @@ class Channel(asyncio.Protocol):
         self._owner.on_open(self)
 
     def _give(self, frame: bytes) -> float:
-        self._owner.on_frame(self, frame)
-        return self.pause_seconds
+        self._parts += self._owner.split(frame)
+        self._owner.on_frame(self, self._parts.popleft())
+        pause = self.pause_seconds
+        if self._parts:
+            self._take_turns()
+        return pause
 
     def _refuse(self, reason: str) -> None:
         if not self.closed.is_set():

@@ -63,7 +63,9 @@ class Driver:
     """An asynchronous context manager. It stops for good at the first error of its disk or its machine."""
 
     machine_class = Machine
-    surroundings = Surroundings(time.monotonic, time.time_ns, secrets.token_bytes)
+    surroundings = Surroundings(
+        time.monotonic, time.time_ns, secrets.token_bytes, processor_seconds=lambda: time.thread_time()
+    )
 
     def __init__(
         self,
@@ -313,7 +315,7 @@ class Driver:
         self._turn_due = False
         if self._running:
             try:
-                began, events = time.thread_time(), self.machine.log.last
+                began, events, is_idle = time.thread_time(), self.machine.log.last, self._syncing
                 if not self.machine.tick():
                     self._perform()
                 elif self._saver is None:
@@ -324,7 +326,9 @@ class Driver:
                     self._saver.start()
                     if self._syncing:
                         self._perform()
-                self.links.end_turn(time.thread_time() - began, has_delivered=self.machine.log.last > events)
+                if not is_idle:  # During a sync, the frames' work is still to come.
+                    seconds = time.thread_time() - began
+                    self.links.end_turn(seconds, has_delivered=self.machine.log.last > events)
             except BaseException as error:
                 self._fail_in_a_step(error)
 

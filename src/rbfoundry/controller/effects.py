@@ -15,6 +15,7 @@ class Surroundings(NamedTuple):
     random_bytes: Callable[[int], bytes]
     verify: Callable[[bytes, bytes, bytes, bytes], bool] = keys.verify  # key, purpose, data and signature
     fingerprint: str = ""  # whatever a copy of the store would not share with it
+    processor_seconds: Callable[[], float] = float  # that its thread has used. No rule depends on it.
 
 
 @dataclass(slots=True)

@@ -4,7 +4,8 @@ Of each pair, the member listed first dials at once, and the other a moment late
 started need not wait for its peers' next try, and a new one finds those that have never heard of it.
 
 Each peer may use a share of this member's processor time, whatever it sends and however often it connects.
-Past that it is read more slowly, which loses nothing. The gate bounds connections that have shown no key.
+Past that it is read more slowly, which loses nothing. The gate bounds connections that have shown no key, and
+their handshakes parse nothing that the operator has not signed.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from rbfoundry.controller.queries import MONITOR, Queries, Report, report_of
 from rbfoundry.controller.relay import Arrival
 from rbfoundry.controller.router import Router
 from rbfoundry.controller.streams.member import Machine
-from rbfoundry.controller.streams.wire import MAX_FRAME_BYTES
+from rbfoundry.controller.streams.wire import MAX_FRAME_BYTES, split
 from rbfoundry.system.gate import Entrant, Gate
 
 _RACE_SECONDS = 1.0
@@ -36,6 +37,7 @@ _SHARE = 0.15  # of a core, for each peer; more in a small group
 _BURST_SECONDS = 0.5  # how much of its share a peer can save up
 # Charged besides the machine's time: for a connection, for a frame, and for each byte that it is served.
 _CONNECTION_SECONDS, _FRAME_SECONDS, _BYTE_SECONDS = 0.002, 1e-5, 5e-9
+_ROW_SECONDS = 2e-5  # for each row that a frame gives the next turn to look at
 _SERVED_BYTES = 4 << 10  # a shorter frame costs too little to count
 _COUNTERS = "frames_sent", "frames_received", "bytes_sent", "bytes_received"
 
@@ -61,7 +63,7 @@ class Links(Owner):
         self._dialers: dict[bytes, asyncio.Task[None]] = {}
         self._paid_until: defaultdict[bytes, float] = defaultdict(float)
         self._senders = defaultdict[bytes, float](float)  # the seconds of their frames, since the last turn
-        self._served_seconds = 0.0  # that have been charged for bytes since then
+        self._prepaid = 0.0  # the seconds of this turn that have been charged already
         self._earlier_traffic: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._queries = Queries()
         self._gate: Gate | None = None
@@ -113,16 +115,24 @@ class Links(Owner):
         if (channel := self.channels.get(key)) is not None:
             channel.send(frame)
             if len(frame) > _SERVED_BYTES:
-                self._served_seconds += len(frame) * _BYTE_SECONDS
-                self._charge(key, len(frame) * _BYTE_SECONDS)
+                self._prepay(key, len(frame) * _BYTE_SECONDS)
 
     def end_turn(self, seconds: float, *, has_delivered: bool) -> None:
-        """Peers share a turn's time as they shared that of its frames. Delivering is paced by the rules."""
+        """Each peer pays for what was written to it, and they share the rest as they shared its frames' time.
+
+        In a turn that delivers, the rules pace that rest.
+        """
+        while self._machine.written:
+            self._prepay(*self._machine.written.popitem())
         total = sum(self._senders.values())
         for key, part in () if has_delivered else self._senders.items():
-            self._charge(key, max(seconds - self._served_seconds, 0.0) * part / total)
+            self._charge(key, max(seconds - self._prepaid, 0.0) * part / total)
         self._senders.clear()
-        self._served_seconds = 0.0
+        self._prepaid = 0.0
+
+    def _prepay(self, key: bytes, seconds: float) -> None:
+        self._prepaid += seconds
+        self._charge(key, seconds)
 
     def hang_up(self, key: bytes) -> None:
         if (channel := self.channels.get(key)) is not None:
@@ -258,11 +268,15 @@ class Links(Owner):
         self.channels[key] = channel
         self._run(self._machine.connect, key, channel.peer_certificate)
 
+    def split(self, frame: bytes) -> list[bytes]:
+        return split(frame)
+
     def on_frame(self, channel: Channel, frame: bytes) -> None:
         if channel.peer == MONITOR:
             return channel.close()
-        began = time.thread_time()
+        began, rows = time.thread_time(), self._machine.rows_due
         self._run(self._machine.receive, channel.peer_key, frame)
+        self._prepay(channel.peer_key, (self._machine.rows_due - rows) * _ROW_SECONDS)
         self._senders[channel.peer_key] += (seconds := time.thread_time() - began + _FRAME_SECONDS)
         channel.pause_seconds = self._charge(channel.peer_key, seconds)
 

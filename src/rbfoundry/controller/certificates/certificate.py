@@ -11,6 +11,7 @@ valid, and a release that does not know the field refuses the certificates that 
 import hashlib
 from collections.abc import Iterable, Iterator
 from functools import cached_property
+from typing import Annotated
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -34,6 +35,7 @@ MAX_CERTIFICATE_BYTES = 60 << 10  # a handshake must be able to carry one
 
 _PURPOSE = b"certificate"
 _SIGNATURE_ROOM = 128
+_fields = msgspec.msgpack.Decoder(Annotated[dict[str, msgspec.Raw], msgspec.Meta(max_length=64)])
 
 
 class Conflict(InputError):
@@ -318,6 +320,21 @@ class Chain:
                 chain._certificates, chain._names = self._certificates, dict(self._names)
             chain._append(certificate)
         return chain
+
+    def read(self, data: bytes) -> Certificate:
+        """Takes any bytes, and raises only `InputError`. Parses nothing that the operator has not signed."""
+        try:
+            fields = _fields.decode(data)
+            number = msgspec.msgpack.decode(fields["number"], type=int)
+            signature = msgspec.msgpack.decode(fields.pop("signature"), type=bytes)
+        except (msgspec.DecodeError, KeyError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"expected a signed certificate: {error}") from None
+        digest = hashlib.sha256(msgspec.msgpack.encode(fields)).digest()
+        if (known := self.get(number)) and known.digest == digest:
+            return known
+        if not ((before := self.get(number - 1)) and verify(before.operator, _PURPOSE, digest, signature)):
+            raise InputError(f"expected epoch {number} to follow, and be signed by the group's operator")
+        return Certificate.from_bytes(data)
 
     def _append(self, new: Certificate) -> None:
         last, what = self.latest, f"epoch {new.number} of group {new.name}"

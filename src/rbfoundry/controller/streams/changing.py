@@ -57,7 +57,7 @@ class Changing:
         if data == self._latest:
             return context.chain.latest.number
         try:
-            certificate = Certificate.from_bytes(data)
+            certificate = context.chain.read(data)
             self.extend([certificate])
         except InputError as error:
             if isinstance(error, Conflict):

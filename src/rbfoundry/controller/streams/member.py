@@ -121,6 +121,11 @@ class Machine(Rules):
             return math.inf
         return self.context.now if self._has_input else min(self._due, self._beat_at, self.readers.deadline)
 
+    @property
+    def rows_due(self) -> int:
+        """How many the next tick must look at."""
+        return len(self.context.dirty)
+
     def votes_with(self, key: bytes) -> tuple[int, int]:
         """How many it has sent to that peer since the start, and how many it has received."""
         return self.context.peers[key].votes_sent, self.context.peers[key].votes_received

@@ -1,6 +1,7 @@
 """Puts the nine rules together: which one hears each message, and the order in which they run in a tick."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 
 from rbfoundry.controller.bundle import Bundle
@@ -96,6 +97,7 @@ class Rules:
         )
         self.recovering = Recovering(context, self.witnesses, self.opening, self.voting)
         self._seated_for: Chain | None = None
+        self.written = defaultdict[bytes, float](float)  # each peer's seconds, until the runtime clears them
 
     def give(self, chain: Chain, bundle: Bundle, drained: Iterable[Drained]) -> None:
         """The operator's files."""
@@ -344,7 +346,9 @@ class Rules:
         self.forgetting.advance(beats)
         self.statuses.advance(beats)
         for link in list(context.busy_links):
+            began = context.world.processor_seconds()
             self._write(link)
+            self.written[link.peer.key] += context.world.processor_seconds() - began
         self.voting.sweep()
         return min(context.due, context.next_timer())
 

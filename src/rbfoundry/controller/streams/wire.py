@@ -6,6 +6,7 @@ messages only by ending. Each new one begins with the sender's whole status, and
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -128,7 +129,8 @@ class Noted(_Message, frozen=True, tag=27):
 
     digest: Hash
     type: Small
-    rivals: list[tuple[Hash, Small]] = []  # the key's intents for the slot's other batches, with their types
+    # The key's intents for the slot's other batches, with their types.
+    rivals: Annotated[list[tuple[Hash, Small]], Meta(max_length=MAX_MESSAGES)] = []
 
 
 class Again(InRow, frozen=True, tag=1):
@@ -233,7 +235,7 @@ class Complete(_Message, frozen=True, tag=10):
 class Unfold(_Message, frozen=True, tag=20):
     """Asks for the streams of the summaries that did not match, and then for another `Complete`."""
 
-    names: list[Name]
+    names: Annotated[list[Name], Meta(max_length=MAX_MESSAGES)]
 
 
 class Ask(InRow, frozen=True, tag=11):
@@ -367,6 +369,19 @@ Message = (
 
 pack = msgspec.msgpack.Encoder().encode
 _frames = msgspec.msgpack.Decoder(Annotated[list[Message], Meta(max_length=MAX_MESSAGES)])
+_unread = msgspec.msgpack.Decoder(Annotated[list[msgspec.Raw], Meta(max_length=MAX_MESSAGES)])
+_PART_MESSAGES = 64  # Each may need a signature checked.
+_LONG_ARRAY = b"\xdc"  # Arrays of over 15 items begin with this byte or the next.
+
+
+def split(frame: bytes) -> list[bytes]:
+    """Frames with the same messages, each of which is soon read. One that is malformed stays whole."""
+    with suppress(msgspec.DecodeError, RecursionError):
+        if frame >= _LONG_ARRAY and len(messages := _unread.decode(frame)) > _PART_MESSAGES:
+            return [
+                pack(messages[at : at + _PART_MESSAGES]) for at in range(0, len(messages), _PART_MESSAGES)
+            ]
+    return [frame]
 
 
 def encode(messages: Sequence[Message]) -> bytes:
