@@ -12,4 +12,6 @@ Found by the review of the controller's listed choices, on real processes.
 
 **Left to try, under Byzantine faults.** There the absent peer may also have the lost folder's votes, and may have decided on them. Saving each vote at a quorum would return them all.
 
+[Another entry](../controller/waits-that-stay.md) says what stands in the way.
+
 **Test.** `an_emptied_member_recovers_beside_a_dead_peer_under_crash_faults` passes, and `test_among_liars_an_emptied_member_recovers_beside_a_dead_peer` in `tests/controller/streams/test_open_bugs.py` is expected to fail.

@@ -10,4 +10,6 @@ Found by the review of the project's own records, where it was listed as a choic
 
 **Fix left to try.** Prove plans for sites that are half down, which makes them dearer.
 
+[Another entry](../controller/waits-that-stay.md) says what stands in the way.
+
 **Test.** `test_the_last_member_of_a_site_is_heard_beside_one_more_fault` in `tests/controller/streams/test_open_bugs.py` is expected to fail.

@@ -10,4 +10,6 @@ Found by the review of the project's own records, where it was listed as a choic
 
 **Fix left to try.** Delete whole streams below the lane's mark.
 
+[Another entry](../controller/waits-that-stay.md) says what stands in the way.
+
 **Test.** `test_a_folder_stops_growing_once_its_history_is_full` in `tests/controller/streams/test_open_bugs.py` is expected to fail.

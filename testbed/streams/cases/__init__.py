@@ -6,7 +6,7 @@ A case asserts that its scenario has come about, and whatever it demands beyond 
 from importlib import import_module
 
 _SUBJECTS = (
-    *("catching_up", "changing", "confirming", "crash_loops", "floods", "forcing"),
+    *("bare_words", "catching_up", "changing", "confirming", "crash_loops", "floods", "forcing"),
     *("lost_folders", "lost_votes", "reading", "recovering", "retired_keys", "reviewed", "shares"),
     *("receipts", "salvaging", "saved_votes", "slow_members", "sources", "starts", "withholding"),
 )

@@ -251,8 +251,10 @@ def a_liars_bare_headers_hold_up_no_vote():
         liar.say("c", wire.Vote(ECHO, claim.header))
     for _ in range(4):
         world.send("b", wait=0.1)
-    all_vote(world, batch := liar.forge(true), "abc", "ab", "a")
-    for _ in range(10):
+    batch = liar.forge(true)
+    for kind, names in enumerate(["abc", "ab", "a"]):  # A pause in b's broadcasts would end any wait.
+        liar.vote(names, batch, kind)
+    for _ in range(4):
         world.send("b", wait=0.2)
     assert world.who_has(payload_of(batch)) == "abc"
 

@@ -4,7 +4,7 @@ A patch replaces a piece of one method, as `ast.unparse` prints it. With no piec
 If a change to the machine has removed the piece, planting fails, and the patch must be written anew.
 """
 
-from testbed.streams.mutants import clauses, corners
+from testbed.streams.mutants import bare_words, clauses, corners
 from testbed.streams.mutants.table import MUTANTS
 
-__all__ = ["MUTANTS", "clauses", "corners"]
+__all__ = ["MUTANTS", "bare_words", "clauses", "corners"]

@@ -51,6 +51,7 @@ class Pulling:
         self._holds: dict[Row, dict[int, dict[Peer, bytes]]] = {}  # the same, after a forced closing
         self._joiners = defaultdict[tuple[Peer, bool], Joiner](Joiner)
         self._patience: dict[Lane, int] = {}  # grows while the member's own link is what is slow
+        self._too_slow = defaultdict[Lane, set[Peer]](set)  # the sources since it has last grown
         self._turns: dict[Peer, float] = {}  # the source with the lowest is asked next
         self._fetched_at = -math.inf
         self._piece_at: dict[Peer, float] = {}  # when each has last sent a part of any body
@@ -245,7 +246,12 @@ class Pulling:
         self._turns[source] = max(self._turns[source], now + _REST * (now - gap.asked_at))
 
     def _give_up_on(self, row: Row, gap: _Gap, source: Peer) -> None:
-        self._patience[row.lane] = min(2 * self._patience.get(row.lane, 1), _MOST_PATIENCE)
+        """Sources that may all be Byzantine do not show that the link is slow, unless they are all it has."""
+        slow = self._too_slow[row.lane]
+        if source in slow or self._context.entered.is_honest(self._context.entered.mask({source, *slow})):
+            self._patience[row.lane] = min(2 * self._patience.get(row.lane, 1), _MOST_PATIENCE)
+            slow.clear()
+        slow.add(source)
         self._rest(gap, source)
         gap.source = None
         if source.link:

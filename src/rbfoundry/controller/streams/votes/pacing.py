@@ -19,6 +19,7 @@ from rbfoundry.controller.streams.wire import Header
 SURE_RATE = 2000  # broadcasts a second
 _LINE_BYTES = 4096  # this many bytes count as one more broadcast
 _HASTE = 0.87  # of the origin's pace, so that a lane that has been held up catches up
+_REVIEW = 0.05  # seconds, after which a lane that waits is compared with the others again
 _MEMORY = 0.5  # seconds, of the rates and of who is broadcasting
 
 
@@ -27,6 +28,7 @@ class Pacing:
         self._context, self._pace = context, context.timing.pace * _HASTE
         self._begins_at: dict[Lane, float] = {}
         self._vouches_at: dict[Lane, float] = {}
+        self._last: dict[Lane, tuple[Header, float]] = {}  # the last batch, and the seconds charged for it
         self._rates: dict[str, tuple[float, float]] = {}  # by origin: its rate, and when that was measured
 
     def admits(self, row: Row) -> bool:
@@ -36,15 +38,31 @@ class Pacing:
         return admits
 
     def may_vouch(self, row: Row) -> bool:
-        """The same for a batch that an instance has decided, which `charge` is then given."""
+        """The same for a batch that an instance has decided, which `charge` is then given.
+
+        The first batch of a burst is charged before the others' rates are known, so its price may fall.
+        """
+        lane, now = row.lane, self._context.now
+        if now < self._vouches_at.get(lane, -math.inf):
+            header, charged = self._last[lane]
+            price = min(self._price(lane, header), charged)
+            self._vouches_at[lane] -= charged - price
+            self._last[lane] = header, price
+            self._context.mark_dirty_at(row, now + _REVIEW)
         return self._is_free(self._vouches_at, row)
 
     def charge(self, row: Row, header: Header) -> None:
-        name, bulk = row.lane.name, weight_of(header) / _LINE_BYTES
-        cost = header.lines + int(bulk)
+        name, cost = row.lane.name, header.lines + weight_of(header) // _LINE_BYTES
         self._rates[name] = self._rate(name) + cost / _MEMORY, self._context.now
-        seconds = cost / self._allowed(name) if cost > self._pace * SURE_RATE else 0
-        self._delay(self._vouches_at, row, max(seconds, (bulk - header.lines) / SURE_RATE))
+        price = 0.0 if row.stream.mine else self._price(row.lane, header)
+        self._last[row.lane] = header, price
+        self._delay(self._vouches_at, row, price)
+
+    def _price(self, lane: Lane, header: Header) -> float:
+        bulk = weight_of(header) / _LINE_BYTES
+        cost = header.lines + int(bulk)
+        seconds = cost / self._allowed(lane.name) if cost > self._pace * SURE_RATE else 0
+        return max(seconds, (bulk - header.lines) / SURE_RATE)
 
     def _is_free(self, times: dict[Lane, float], row: Row) -> bool:
         if self._context.now >= (free_at := times.get(row.lane, -math.inf)):
