@@ -167,7 +167,7 @@ class Rig:
         positions = self.nodes[name].machine.readers.positions
 
         def number(event):
-            return (run := positions.find(event.position)) and event.position - run.offset
+            return (run := positions.find(event.position)) and run.locate(event.position)[0]
 
         return any(number(event) == number(last) for event in reversed(self.events[name]))
 

@@ -4,6 +4,10 @@ A *position* is an event's number plus the offset of a *span*. A program that gi
 series of spans of its own, which records what it may have had before. So when it comes back with a position
 from the middle of its replay, the replay goes on, and no other program is affected.
 
+A program may come back again and again, each time having had more. Those series share a span with a *stride*,
+whose positions leave gaps. A replayed event gets a position in the gap before the replay's last event, so the
+position itself says where the replay ends.
+
 Each start lays its spans out from a random point. A folder that is new or restored knows nothing of the lost
 folder's spans, so it refuses their positions.
 """
@@ -35,6 +39,20 @@ class Span(msgspec.Struct, array_like=True, weakref=True):
     offset: int
     doubt: Doubt
     next: int | None = None  # the end of the next span in its series
+    stride: int = 1  # It is longer than any replay that ends beyond `doubt.through`.
+
+    def position(self, number: int, through: int = 0) -> int:
+        """Of the event with this number, for a reader whose replay ends with the event `through`."""
+        return self.offset + number + max(number, through) * (self.stride - 1)
+
+    def locate(self, position: int) -> tuple[int, int]:
+        """The inverse. Its `through` is never below the event's number."""
+        through = -((self.offset - position) // self.stride)
+        return position - self.offset - through * (self.stride - 1), through
+
+    def covers(self, position: int) -> bool:
+        is_in_range = self.position(self.before, self.doubt.through) <= position <= self.end
+        return is_in_range and self.locate(position)[0] >= self.before
 
 
 class Positions:
@@ -65,11 +83,12 @@ class Positions:
         self._top += _LEAST_JUMP + int.from_bytes(random) % (1 << _JUMP_BITS)
         write_note(self._store, "positions", (self._began, self._top))
 
-    def add(self, before: int, last: int, doubt: Doubt, at: int | None = None) -> Span:
+    def add(self, before: int, last: int, doubt: Doubt, at: int | None = None, stride: int = 1) -> Span:
         """The position `at`, by default the next free one, stands for the event before the span's first."""
-        offset = (self._top + 1 if at is None else at) - before
-        self._top = last + offset
-        span = self._loaded[self._top] = Span(self._top, before, last, offset, doubt)
+        span = Span(0, before, last, 0, doubt, stride=stride)
+        span.offset = (self._top + 1 if at is None else at) - span.position(before, doubt.through)
+        span.end = self._top = span.position(last)
+        self._loaded[span.end] = span
         self.save(span)
         write_note(self._store, "positions", (self._began, self._top))
         return span
@@ -93,14 +112,14 @@ class Positions:
     def find(self, position: int) -> Span | None:
         """The span that reserved the position, if the position is not before its beginning."""
         for span in self._loaded.values():
-            if span.before + span.offset <= position <= span.end:
+            if span.covers(position):
                 return span
         found = self._store.scan(_SPAN, position.to_bytes(8), 1) if 0 <= position <= self._top else []
         if not found:
             return None
         span = msgspec.msgpack.decode(found[0][1], type=Span)
         span = self._loaded.setdefault(span.end, span)
-        return span if position - span.offset >= span.before else None
+        return span if span.covers(position) else None
 
     def save(self, span: Span) -> None:
         self.writes += 1

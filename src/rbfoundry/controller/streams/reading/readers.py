@@ -21,6 +21,7 @@ from rbfoundry.controller.streams.reading.positions import RESERVE, Doubt, Posit
 from rbfoundry.core.errors import InputError
 
 _MOST_BYTES = 1 << 20  # of payloads in one read
+_LEAST_STRIDE, _MOST_STRIDE = 64, RESERVE // 4
 _MOST_AMID_BATCHES = 32  # readers that keep the rest of a batch in memory
 
 
@@ -57,7 +58,8 @@ class Readers:
         log, positions, unowed = self.log, self.positions, 0
         if after is not None:
             span = positions.find(after)
-            if span is None or (done := after - span.offset) > min(span.last, log.last):
+            done, through = span.locate(after) if span else (0, 0)
+            if span is None or through > min(span.last, log.last):
                 raise InputError(
                     f"the position is {after}: expected one that this disk can have given out. "
                     "If the disk is new or an old copy, start without a position"
@@ -65,8 +67,9 @@ class Readers:
         else:
             done, unowed = (0, 0) if from_oldest else (self._handled_by(name), self._first_use(name))
             through = log.last if from_oldest else self.offered.get(name, self._logged_at_start)
-            span = self._series_for(done, Doubt(max(through, self._logged_at_start), log.start))
-        reader = Reader(self, span, done, None if from_oldest else name, unowed)
+            through = max(through, self._logged_at_start)
+            span = self._series_for(done, Doubt(through, log.start))
+        reader = Reader(self, span, done, through, None if from_oldest else name, unowed)
         reader.wants_all = after == 0
         self._open[reader], self._covered = None, 0
         return reader
@@ -78,16 +81,22 @@ class Readers:
         """
         if (first := self.positions.find(0)) and first.doubt == doubt:
             return first
-        span = self.positions.newest
-        is_alike = span and max(span.doubt.through, done) == max(doubt.through, done)
-        if span and is_alike and span.doubt.start == doubt.start and span.before <= done:
-            return span
+        span, through = self.positions.newest, max(doubt.through, done)
+        if span and span.doubt.start == doubt.start:
+            is_alike = max(span.doubt.through, done) == through and span.stride == 1
+            last = min(span.last, self.log.durable)  # No position may name an event that a crash could lose.
+            has_gap = span.doubt.through <= through <= last and through - done < span.stride
+            if (is_alike or has_gap) and span.before <= done:
+                return span
+            stride = max(4 * (through - done), _LEAST_STRIDE)
+            if through > done and stride <= _MOST_STRIDE and self.log.last < through + RESERVE // stride:
+                return self.positions.add(done, through + RESERVE // stride, doubt, stride=stride)
         return self.positions.add(done, self.log.last + RESERVE, doubt)
 
     def handled(self, position: int, name: str = DEFAULT_READER) -> None:
         """The reader is done with the events up to here. It may go back. An unknown position is ignored."""
         if span := self.positions.find(position):
-            self._unsaved[name] = min(position - span.offset, span.last, self.log.last)
+            self._unsaved[name] = min(span.locate(position)[0], span.last, self.log.last)
             self.deadline = min(self.deadline, self.surroundings.monotonic() + self._timing.save)
 
     def _handled_by(self, name: str) -> int:
@@ -162,7 +171,10 @@ class _OpenBatch(NamedTuple):
 
 
 class Reader:
-    def __init__(self, readers: Readers, span: Span, done: int, name: str | None, unowed: int) -> None:
+    def __init__(
+        self, readers: Readers, span: Span, done: int, through: int, name: str | None, unowed: int
+    ) -> None:
+        self._through = through  # Its replay goes this far, or as far as its series says.
         self._readers, self._log, self._name, self._unowed = readers, readers.log, name, unowed
         self._span, self.tail = span, readers.positions.cover(span, readers.log.last)
         self._opened = readers.positions.writes  # it gives out nothing until its positions are on disk
@@ -175,7 +187,7 @@ class Reader:
         """Of the last event that it has read."""
         while self.done > self._span.last:
             self._span = self._readers.positions.following(self._span)
-        return self.done + self._span.offset
+        return self._span.position(self.done, self._through)
 
     @property
     def _doubt(self) -> Doubt:
@@ -219,7 +231,8 @@ class Reader:
             self.batch = None
         id, payload, version, time, expires = lines[number - first]
         place, doubt = entry.place, self._doubt
-        if number <= doubt.through or entry.signed_since < doubt.start or log.source.is_foreign(place):
+        is_doubted = number <= max(doubt.through, self._through) or entry.signed_since < doubt.start
+        if is_doubted or log.source.is_foreign(place):
             return Replayed(self.position, place.origin, id, payload, version, time, expires)
         is_late = entry.is_late and not (expires and entry.follows_only_alarms)
         return Delivery(self.position, place.origin, id, payload, is_late, version, time, expires)
@@ -228,7 +241,7 @@ class Reader:
         self.done = last
         stayed = self._log.stayed
         is_foreign = stayed is not None and event.origin not in stayed
-        if isinstance(event, Delivery) and (is_foreign or last <= self._doubt.through):
+        if isinstance(event, Delivery) and (is_foreign or last <= max(self._doubt.through, self._through)):
             event = Replayed(
                 0, event.origin, event.id, event.payload, event.version, event.time, event.expires
             )
