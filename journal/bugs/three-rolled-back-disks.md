@@ -1,6 +1,6 @@
 # Old folders that made three bad disks lost saved records in silence
 
-Status: fixed where anything on the machine outlasts the rollback. No fix exists for the rest
+Status: fixed where the folder's parent outlasts the rollback, and open where only the rest of the machine does. No fix exists for images of whole machines
 
 Rank 1. Found by the review of [the ledger's limits](names-runs-and-seats.md).
 
@@ -20,7 +20,7 @@ Rank 1. Found by the review of [the ledger's limits](names-runs-and-seats.md).
 
 **Test.** `test_old_folders_that_make_three_bad_disks_never_deny_a_saved_record` in [test_open_disk_bugs.py](../../tests/ledger/storage/test_open_disk_bugs.py). The simulator's `decay` marks some of its old disks as known.
 
-## No fix exists if the milestone goes back too
+## If the milestone goes back too
 
 That is so after the image of a whole machine, or a copy of the folder's parent, is put back. Any other place for the note only moves this line, since an image of the machine takes in all of them. Take two runs.
 
@@ -30,3 +30,7 @@ That is so after the image of a whole machine, or a copy of the folder's parent,
 Every byte on all five machines is the same in both, and clocks may show anything. The ledger must start by itself in A, so it starts in B, and answers without the record. For one image beside two lost disks, let 1 and 2 come back empty in both runs: A is then within the two losses, so it must start too.
 
 Only a witness that is not rolled back can tell the runs apart. A client that saw the record is one, but the ledger cannot wait for clients that may never come, so it could object only after it had answered others. Otherwise it takes a sixth machine, or a counter in hardware.
+
+## Review
+
+An independent review found that the argument holds only for images of whole machines, since runs A and B must agree in every byte. A snapshot of a data volume takes the milestone back while the rest of the machine stays current. With the example units, that is any copy of `/var/lib/rbfoundry`. A second note on another file system would notice it, so that case is open, and `test_a_volume_that_is_rolled_back_beside_two_lost_disks_never_denies_a_saved_record` is expected to fail. The argument also leaves room for a coordinator or worker that ran throughout to object. That would prevent no loss, but it would end the silence.

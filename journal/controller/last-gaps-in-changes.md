@@ -45,3 +45,5 @@ This one stays. The image has a command that its program has not read. Whether t
 | A second receipt when a command is read, with a wait for a quorum | It narrows the window to commands that lie in the socket, but a logged command could not be read without a quorum, and each reader would add a round trip and two syncs |
 
 No rule closes that window. Take the moment after a command has entered the socket. In one run the power fails then, and the program must get the command as a `delivery`. In another an image is taken then, the program acts and saves its position, and the image is restored before the member has sent another message. Every disk and every peer is the same in both. Only a program that waits for a quorum's word before it acts could tell them apart, and today's programs ask for none.
+
+An independent review found that this argument rules out only a `delivery` exactly once, and not a fix. It assumes that the program must get the command as a `delivery` after the power loss. But limit 8 already allows `replayed` for a stop between a receipt and the hand-over. If a quorum saves the second receipt before the command enters the socket, both runs give `replayed`, and no command is a `delivery` twice. So the repeat is avoidable, at the price in the table, and stays a known issue.

@@ -50,3 +50,9 @@ The same test found that an intent of release 0.9.0, handed back after the upgra
 - Where a third or more may fail, too few witnesses may be left. Under `crash:3`, let g hand a command over with d, e and f as its quorum, which it must if a, b and c are dead. Restored from an image, it hears only a, b and c. The same messages come to a g that was merely down while d sent the command, if d, e and f have since died.
 - A position that was restored with an image still repeats commands that the image had logged and the program had not yet read.
 - A sure witness is taken not to run twice.
+
+## Review of limits 8 and 9
+
+An independent review found that [limit 8](../../docs/internals/controller-limits.md) holds only for a member that must decide alone, and beside peers that may be dead. Both pairs of runs are then alike. But a program that saves its position with its action could show that it never had the command, if its disk were trusted. And the three seconds are a choice. Beside peers that are only slow, a member could wait until the command expires, and would hold up the lane's alarms for that long. The wait for the first witnesses follows from the same timer, and no pair of runs forces it.
+
+It found that limit 9 holds only where half of the members or more may crash. Elsewhere, a member that hears no majority need not deliver, so every broadcast could wait for a quorum, as commands do. That is what `uniform` buys, for more messages and delay. No promise is broken without it, since being written off counts as a crash.

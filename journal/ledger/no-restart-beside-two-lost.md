@@ -48,3 +48,7 @@ The addresses do not help. If the replacements took new ones, the image still ha
 A supervisor that keeps the replica's memory is no way out. It is then the running replica: an image beside it loses records that are safe today, and its own restart is case 2.
 
 So the ledger waits, and `status` says for what. Two empty replacements end the wait with no risk, and `attest` ends it on the operator's word.
+
+## Review
+
+An independent review found that the argument holds. It tried a last word that is left with replicas 4 and 5, a note in shared memory, and a group that shrinks to the three that are left. Case 2 defeats the first two, and the third breaks P2. The verdict is as strong as the five promises. A power loss needs only P1, P2 and P5, but a stop on purpose could go on in a ledger that gave up P3 or P4.

@@ -38,6 +38,21 @@ def test_among_liars_an_emptied_member_recovers_beside_a_dead_peer(trigger):
     demand(state_of(world, "a") == "up", "a has the history, and is still a fault")
 
 
+@with_control("written-off-member-delivers-alone")
+def test_a_member_that_is_written_off_while_it_runs_delivers_no_alarm_alone(trigger):
+    """One of four may crash, so d need not deliver while it hears nobody."""
+    world = World.running("crash-4")
+    world.cut("d")
+    if trigger:
+        world.change("abc", "crash-3", gone="d")
+    world.run(A_WHILE)
+    alarm = world.send("d", urgent=True, wait=A_WHILE)
+    world.mend()
+    world.run(LONG)
+    assert alarm.id
+    demand(world.who_has(alarm.payload) in ("", "abcd"), "only d has delivered the alarm")
+
+
 @with_control("streams-keep-rows-for-good")
 def test_a_folder_stops_growing_once_its_history_is_full(trigger):
     """The Byzantine member sends the same either way, but opens a stream for each batch."""

@@ -10,7 +10,7 @@ from rbfoundry.ledger.storage.milestone import milestone_file
 from rbfoundry.net.ledger_client import LedgerUnavailable
 from testbed.ledger.rig import ALL, read
 from tests.ledger.replicas import PATIENCE, assert_silent, fill, rig, start_settled, trial, until
-from tests.open_bugs import BugShown, open_bug
+from tests.open_bugs import BugShown, expect, open_bug
 
 __all__ = ["rig"]
 
@@ -33,6 +33,23 @@ async def test_old_folders_that_make_three_bad_disks_never_deny_a_saved_record(r
     await assert_silent(client)
     rig.kill(3), milestone_file(rig.folders[2]).unlink(), rig.start(3)  # The operator gives them up.
     assert set((await read(client, saved)).values()) == {None}
+
+
+@open_bug("three-rolled-back-disks")
+@trial
+async def test_a_volume_that_is_rolled_back_beside_two_lost_disks_never_denies_a_saved_record(rig, client):
+    """The milestone goes back with its folder, and the rest of the machine does not."""
+    await start_settled(rig, client, *ALL)
+    rig.kill(3), rig.copy_disk(3)
+    noted = (milestone := milestone_file(rig.folders[2])).read_bytes()
+    await start_settled(rig, client, 3)
+    rig.kill(4, 5)
+    saved = await fill(client, "saved", 5)
+    rig.kill(1, 2, 3), rig.wipe(1, 2), rig.put_back_old_disk(3), milestone.write_bytes(noted)
+    rig.start(*ALL)
+    health = await until(client, lambda now: now.available or "lacks entries that it had" in now.summary)
+    if health.available:
+        expect(await read(client, saved, timeout=PATIENCE) == saved, "it answers without the records")
 
 
 def refuse_writes_while(flag):
