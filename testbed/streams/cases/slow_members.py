@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.forgetting import RESERVE_BYTES
 from rbfoundry.controller.streams.reading import log
 from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, shrink_disk
 from testbed.streams.tap import is_offer
@@ -247,3 +248,27 @@ def a_slow_member_that_returns_at_the_historys_end_misses_no_more():
     world.run(6 * A_WHILE)
     assert len(world.missed("c")) == 1 and {call.payload for call in calls} <= {*payloads(world, "c")}
     world.rest()
+
+
+def a_member_whose_disk_is_full_holds_up_no_origin():
+    """A slow member would get over a minute for each of these files."""
+    world = World.running("crash-3", **CRAMPED | {"share": 1 << 20})
+    world.send("a", wait=1)
+    shrink_disk(world, "c", (8 << 20) - RESERVE_BYTES)
+    calls = [world.send("a", 300_000, wait=0.2) for _ in range(12)]
+    world.run(A_WHILE)
+    assert {world.who_has(call.payload) for call in calls} == {"ab"}
+
+
+def a_slow_member_outlives_an_origin_that_has_restarted_often(urgent=False):
+    world, calls = _with_a_slow_member(share=SHARE, limits=replace(Limits(), history_bytes=3 * SHARE)), []
+    world.slow_down("ab", "c", SLOW // 16)
+    for _ in range(24):
+        world.restart("a")
+        calls.append(world.send("a", SHARE // 2, urgent=urgent, wait=4))
+    world.crash("a")
+    for _ in range(4):
+        world.send("b", SHARE // 4, wait=0.5)
+    world.run(30 * A_WHILE)
+    kept = {call.payload for call in calls} & {*payloads(world, "b")}
+    assert len(kept) > 4 and not world.missed("c") and kept <= {*payloads(world, "c")}

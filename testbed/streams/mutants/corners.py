@@ -194,4 +194,8 @@ add("4 a member that abstains waits for heartbeats", "a_blank_member_gets_alarms
     "votes.voting:Voting.advance", "self.context.ask(row, slots.asked)", "pass")
 add("9 only the present epoch's liars call for claims", "a_lone_holder_that_is_removed_hands_on_first",
     SALVAGING + "advance", "context.may_doubt_survivors", "context.entered.has_liars")
+add("3 origins wait for a full disk", "a_member_whose_disk_is_full_holds_up_no_origin",
+    BACKLOGS + "_measure", "peer.standing.is_full", "False")
+add("3 each start adds to a lag", "a_slow_member_outlives_an_origin_that_has_restarted_often",
+    BACKLOGS + "_follow", "row.urgent or not self.is_starting", "True")
 # fmt: on

@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import closing
 
 from rbfoundry.controller.storage.disk import DATABASE, Disk
+from rbfoundry.controller.streams.forgetting import RESERVE_BYTES
 
 
 def fill_the_disk(monkeypatch, folder):
@@ -38,6 +39,13 @@ def test_a_folder_opens_on_a_disk_that_another_program_has_filled(tmp_path, monk
             fill_the_disk(patch, tmp_path)
             with closing(Disk(tmp_path)) as disk:
                 assert disk.get(key) == value
+
+
+def test_room_is_held_back_on_a_disk_that_the_history_keeps_nearly_full(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(free=RESERVE_BYTES)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with closing(Disk(tmp_path)):
+        assert (tmp_path / "room-to-start").stat().st_size == 8 << 20
 
 
 def test_room_that_deletions_have_freed_is_measured_without_further_writes(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import pytest
 
 from testbed.streams import lies
+from testbed.streams.cases import slow_members
 from testbed.streams.cases.stage import (
     A_WHILE,
     INIT,
@@ -31,3 +32,7 @@ def test_a_liars_open_slot_does_not_keep_an_emptied_member_recovering():
     world.restore("a")
     world.run(6 * A_WHILE)
     assert world["a"].health().states["a"] == "up"
+
+
+def test_restarts_add_nothing_to_a_slow_members_lag_in_the_urgent_lane():
+    slow_members.a_slow_member_outlives_an_origin_that_has_restarted_often(urgent=True)

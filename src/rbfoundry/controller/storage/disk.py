@@ -369,7 +369,7 @@ class Disk:
     def _take_reserve(self) -> None:
         reserve = self._folder / _RESERVE
         is_taken = reserve.exists() and reserve.stat().st_size >= _RESERVE_BYTES
-        if not is_taken and shutil.disk_usage(self._folder).free >= _TIGHT_BYTES:
+        if not is_taken and shutil.disk_usage(self._folder).free >= 3 * _RESERVE_BYTES:
             with suppress(OSError):  # Another program may have been quicker.
                 reserve.touch(0o600)
                 with reserve.open("r+b") as file:

@@ -143,7 +143,8 @@ class Backlogs:
             return self._signed + slack
         excess = self._signed - follower.passed - slack
         if not was_in_step:
-            follower.excused = excess - self._room + self._room // _HEADROOM
+            is_back = row.urgent or not self.is_starting  # Or else each start would add a batch to its lag.
+            follower.excused = excess - self._room + (self._room // _HEADROOM if is_back else 0)
         follower.excused = max(0, min(follower.excused, excess))
         if excess > follower.excused:
             context.wake(until)
@@ -161,7 +162,9 @@ class Backlogs:
                 lag += at.kept * (at.held - count) // (at.held - at.low)
         counts = [each.count_of(peer) for each in lacking]
         # All lanes and origins share the peer's link, so bytes of any body that it lacks are progress.
-        if counts != follower.counts or not lacking or (peer.standing and peer.standing.is_fetching):
+        if peer.standing and peer.standing.is_full:
+            follower.moves_by = -math.inf
+        elif counts != follower.counts or not lacking or (peer.standing and peer.standing.is_fetching):
             weights = (weight_of(self._history.held(each, _next_slot(each, peer)).header) for each in lacking)
             weight = max(weights, default=0)
             follower.moves_by = context.now + context.timing.overdue + weight / SLOWEST_PEER

@@ -120,7 +120,8 @@ class Rules:
             self.readers.doubt_positions()
 
     def _restate(self) -> None:
-        self.statuses.restate(self.recovering.is_up, self.past.is_admitted, self.pulling.is_fetching)
+        is_full = not self.history.fits(urgent=False)
+        self.statuses.restate(self.recovering.is_up, self.past.is_admitted, self.pulling.is_fetching, is_full)
 
     def _forget(self, stream: StreamState) -> None:
         self.voting.forget(stream)

@@ -49,7 +49,7 @@ class Statuses:
 
     # What must be told, and when.
 
-    def restate(self, started: bool, is_admitted: bool, is_fetching: bool) -> None:
+    def restate(self, started: bool, is_admitted: bool, is_fetching: bool, is_full: bool) -> None:
         context, folder, now = self._context, self._context.folder, self._context.entered
         bundles = tuple((each.number, each.bundle) for each in context.open_epochs() if each.bundle)
         down = now.everyone & ~now.mask(context.connected())
@@ -65,6 +65,7 @@ class Statuses:
             met=tuple(folder.met[name] for name in now.certificate.names if name in folder.met),
             saves_for_peers=True,
             is_fetching=is_fetching,
+            is_full=is_full,
         )
         if standing != self._standing:
             self._standing = standing

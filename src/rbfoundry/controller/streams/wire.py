@@ -165,6 +165,7 @@ class Standing(_Message, frozen=True, tag=3):
     saves_batches: bool = False  # The same.
     saves_for_peers: bool = False  # their intents and receipts. Releases up to 0.9.0 do not.
     is_fetching: bool = False  # under crash faults: bytes of a body that it lacks have lately arrived
+    is_full: bool = False  # its disk takes no ordinary batch, so no origin need wait for it
 
 
 class HasDrained(_Message, frozen=True, tag=4):
