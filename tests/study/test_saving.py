@@ -21,6 +21,7 @@ from rbfoundry.study import accepting as module
 from rbfoundry.study.designs import Design, variant_of
 from rbfoundry.study.what_ifs import read_what_if
 from rbfoundry.study.writing import ranges, replacing
+from tests.open_bugs import open_bug
 from tests.study.accepts import accepting, edit, files, read, rows, shared
 from tests.study.workbooks import copied, designs, north
 
@@ -224,6 +225,23 @@ def test_a_sheets_name_may_have_a_word_like_a_cells(name):
             ranges.require_covered(formula, edit, "a total", is_own=False)
 
 
+def test_a_total_may_spell_its_sheet_with_character_references(tmp_path):
+    rewrite(
+        path := workbook(tmp_path, counted),
+        lambda part: part.replace(b"(Controllers!", b"(C&#111;ntrollers!"),
+    )
+    assert_refused(path, "would leave out the new row 6", North=ADD)
+
+
+@open_bug("accept-misses-rare-totals", raises=pytest.fail.Exception)
+@pytest.mark.parametrize("cells", ["Controllers:Links!B2:B5", "OFFSET(Controllers!B2,0,0,4,1)"])
+def test_no_form_of_a_total_leaves_out_a_new_row(tmp_path, cells):
+    def decorate(book, *_):
+        book.add_worksheet("Count").write_formula("A1", f"=COUNTA({cells})", None, 4)
+
+    assert_refused(workbook(tmp_path, decorate), "would leave out the new row 6", North=ADD)
+
+
 def test_only_formulas_that_cannot_be_stale_keep_their_results(tmp_path):
     def decorate(book, _, links):
         links.write_formula("E3", "=8400/12", None, 700)
@@ -336,6 +354,16 @@ def test_a_link_of_a_group_on_an_ignored_sheet_is_not_changed(tmp_path, unread, 
     if is_refused:
         assert_refused(path, f'it would change {unread} on the sheet "Other" too', North=BUY)
     assert accepting(path, North="within 30 ms" if is_refused else BUY)
+
+
+def test_a_namesake_may_number_its_controllers_alike(tmp_path):
+    def decorate(book, *_):
+        sheet = book.add_worksheet("Other")
+        for at, row in enumerate([*CONTROLLERS[:2], ("North", "RTU-9", "Barry", "1 crash")]):
+            sheet.write_row(at, 0, row)
+
+    path = workbook(tmp_path, decorate, 'sheet."Other" = "ignore"')
+    assert_refused(path, 'it would change North on the sheet "Other" too', North=BUY)
 
 
 def test_an_unread_sheet_need_not_have_the_columns_that_were_named(tmp_path):

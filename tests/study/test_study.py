@@ -70,6 +70,14 @@ async def test_a_group_that_the_search_fails_gets_advice_that_was_tried():
     assert suggested[1].variant == "survive crash:1"
 
 
+@pytest.mark.parametrize("asked", [1, 4])
+async def test_a_what_if_with_another_number_of_controllers_does_not_stand_for_the_advice(asked):
+    chain, what_if = ring([2, 1, 2], "crash:2", closed=False), "; ".join(["add a controller at s1"] * asked)
+    rows = await study(Staged(lambda _: 0), [chain], what_if)
+    added = [row.variant.count("add a") for row in rows.values() if row.suggested]
+    assert [count for count in added if count] == [2]
+
+
 async def test_advice_says_which_origins_can_be_served():
     design = replace(ring([1, 2, 1], "crash:1", closed=False), max_delay=7)
     rows = await study(Staged(lambda _: 0), [design], "as it is")

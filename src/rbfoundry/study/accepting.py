@@ -109,6 +109,7 @@ def _require_unread_groups_kept(
     path: Path, options: ReadOptions, inventory: Inventory, read: Contents, drafts: Contents
 ) -> None:
     """A sheet that is ignored or left out may have groups that use the same links."""
+    own = {fold(one.name): (one.network, _controllers(one, inventory)) for one in inventory.groups}
     of_links = {row.table.sheet.name for rows in inventory.link_rows.values() for row in rows}
     for sheet, columns in product(inventory.unread, (options.columns, {}) if options.columns else ({},)):
         sheets = sheet, *(name for name in inventory.sheets if name in of_links)
@@ -120,7 +121,7 @@ def _require_unread_groups_kept(
         after = read_inventory(path, its, contents=read | drafts)
         now = {group.name: _asked(group, after) for group in after.groups}
         for old in before.groups:
-            is_a_copy = _controllers(old, before) & _controllers(old, inventory)
+            is_a_copy = own.get(fold(old.name)) == (old.network, _controllers(old, before))
             if not is_a_copy and now.get(old.name) != _asked(old, before):
                 raise InputError(
                     f"it would change {old.name} on the sheet {quoted(sheet)} too, which is not read"

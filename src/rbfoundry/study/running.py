@@ -1,7 +1,7 @@
 """Runs a study: every group's variants and its advice at once, and then the table."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Hashable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -181,7 +181,7 @@ class Study:
     async def _group(self, variants: list[Variant], advises: bool) -> list[Changes]:
         *_, advice = await all_of([*map(self._search, variants), self._advice(variants[0], advises)])
         advice = await all_of(self._within_budget(variants[0].design, changes) for changes in advice or ())
-        new = [changes for changes in advice if not any(set(changes) == set(one.changes) for one in variants)]
+        new = [changes for changes in advice if not any(_is_same(changes, one.changes) for one in variants)]
         made = await all_of(self._cluster.compute(partial(variant_of, variants[0].design, c)) for c in new)
         self._progress.variants += len(made)
         variants += made
@@ -239,7 +239,7 @@ class Study:
         suggested = [
             one
             for one in least
-            if one.changes and any(set(one.changes) == set(c) or _is_part(one.changes, c) for c in advice)
+            if one.changes and any(_is_same(one.changes, c) or _is_part(one.changes, c) for c in advice)
         ]
         ordered = sorted(variants, key=lambda one: (bool(one.changes), one not in suggested))
         return [await self._row_once(one, one in suggested) for one in ordered]
@@ -309,6 +309,10 @@ def _unanswered(variant: Variant) -> Row:
     rent = None if variant.rent is None else float(variant.rent)
     design, note = variant.design, "the study ended before it had an answer"
     return Row(design.name, variant.name, "cancelled", False, rent, None, None, (), note, None, design, ())
+
+
+def _is_same(some: Changes, others: Changes) -> bool:
+    return Counter(some) == Counter(others)
 
 
 def _is_part(some: Changes, more: Changes) -> bool:

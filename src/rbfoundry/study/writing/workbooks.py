@@ -49,6 +49,9 @@ def edited_workbook(data: bytes, edits: Sequence[SheetEdit]) -> tuple[bytes, Cle
     return book.saved(), cleared
 
 
+_WHITE_REFERENCE = re.compile(rb"&#(?=0*(?:9|10|13);|x0*[9ADad];)")
+
+
 class _Parts(dict[str, Document]):
     """A part is parsed when it is first asked for. The others are copied as they are."""
 
@@ -58,7 +61,7 @@ class _Parts(dict[str, Document]):
         self._reference = uuid4().hex.encode()
 
     def __missing__(self, name: str) -> Document:
-        self[name] = parseString(self.archive.read(name).replace(b"&#", self._reference))
+        self[name] = parseString(_WHITE_REFERENCE.sub(self._reference, self.archive.read(name)))
         return self[name]
 
     def saved(self) -> bytes:
