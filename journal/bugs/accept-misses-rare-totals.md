@@ -1,6 +1,6 @@
 # `--accept` leaves a new row out of a total in a rare form
 
-Status: fixed for names with character references, and open for other forms
+Status: fixed
 
 Rank 1. Found by a second new user's test of studies.
 
@@ -8,6 +8,6 @@ Rank 1. Found by a second new user's test of studies.
 
 **Cause.** Every character reference was masked while a part was edited, though only white space needs that. And the guard reads ranges and cells, but does not evaluate formulas.
 
-**Fix.** Only references to white space are masked. For the rest, the safe rule is to refuse a new row beside any formula that touches the table and is not understood. That is not built.
+**Fix.** Only references to white space are masked. A new row is left to the user beside a formula whose rows cannot be read off: one that spans sheets, or that names the sheet and computes its range. Whole rows count as a range. A typed figure, or a summary with a line for each link, is no formula over the table, and stays the user's to extend.
 
-**Tests.** `test_a_total_may_spell_its_sheet_with_character_references` in [test_saving.py](../../tests/study/test_saving.py). The one after it is expected to fail.
+**Tests.** `test_a_total_may_spell_its_sheet_with_character_references` in [test_saving.py](../../tests/study/test_saving.py). The one after it has the other forms.

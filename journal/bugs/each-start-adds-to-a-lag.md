@@ -8,7 +8,7 @@ Rank 1. Found by an independent test of the first fix for slow members.
 
 **Cause.** Each start took the slow peer for one that had just come back, and left itself room for one more batch. The lag grew until only the origin still kept its oldest batches.
 
-**Fix.** In its first seconds, an origin leaves itself no such room in the ordinary lane. It signs again once the peer has moved.
+**Fix.** When a process first meets a peer, it measures that peer's lag in the earlier streams at once, and leaves itself no such room in the ordinary lane. It signs again once the peer has moved. A first version did so only in a start's first three seconds. That passed the simulated case, and not the real one.
 
 **What is left.** No restart may stop alarms, so the urgent lane keeps that room. And an origin whose strong set is a part of the group can sign before the slow peer has answered. Each start can then still add a batch to the lag, which matters once there have been as many starts as the history holds batches, and the origin then dies.
 

@@ -21,7 +21,6 @@ from rbfoundry.study import accepting as module
 from rbfoundry.study.designs import Design, variant_of
 from rbfoundry.study.what_ifs import read_what_if
 from rbfoundry.study.writing import ranges, replacing
-from tests.open_bugs import open_bug
 from tests.study.accepts import accepting, edit, files, read, rows, shared
 from tests.study.workbooks import copied, designs, north
 
@@ -233,13 +232,27 @@ def test_a_total_may_spell_its_sheet_with_character_references(tmp_path):
     assert_refused(path, "would leave out the new row 6", North=ADD)
 
 
-@open_bug("accept-misses-rare-totals", raises=pytest.fail.Exception)
-@pytest.mark.parametrize("cells", ["Controllers:Links!B2:B5", "OFFSET(Controllers!B2,0,0,4,1)"])
+@pytest.mark.parametrize(
+    "cells",
+    [
+        *("Controllers:Links!B2:B5", "'Controllers:Links'!B2:B5", "Controllers!B2:Controllers!B5"),
+        *("OFFSET(Controllers!B2,0,0,4,1)", 'INDIRECT("Controllers!B2:B"&5)', "Controllers!$2:$5"),
+    ],
+)
 def test_no_form_of_a_total_leaves_out_a_new_row(tmp_path, cells):
     def decorate(book, *_):
         book.add_worksheet("Count").write_formula("A1", f"=COUNTA({cells})", None, 4)
 
-    assert_refused(workbook(tmp_path, decorate), "would leave out the new row 6", North=ADD)
+    assert_refused(workbook(tmp_path, decorate), "leave out the new row 6", North=ADD)
+
+
+def test_a_name_for_the_last_rows_of_a_table_does_not_take_in_a_new_one(tmp_path):
+    path = workbook(tmp_path, lambda book, *_: book.define_name("Theirs", "=Controllers!$B$4:$B$5"))
+    assert_refused(path, "the name Theirs would leave out the new row 6", North=ADD)
+
+
+def test_titles_that_are_printed_on_each_page_are_no_total(tmp_path):
+    assert accepting(workbook(tmp_path, lambda _, controllers, __: controllers.repeat_rows(0)), North=ADD)
 
 
 def test_only_formulas_that_cannot_be_stale_keep_their_results(tmp_path):

@@ -197,5 +197,5 @@ add("9 only the present epoch's liars call for claims", "a_lone_holder_that_is_r
 add("3 origins wait for a full disk", "a_member_whose_disk_is_full_holds_up_no_origin",
     BACKLOGS + "_measure", "peer.standing.is_full", "False")
 add("3 each start adds to a lag", "a_slow_member_outlives_an_origin_that_has_restarted_often",
-    BACKLOGS + "_follow", "row.urgent or not self.is_starting", "True")
+    BACKLOGS + "_follow", "row.urgent or follower.is_known", "True")
 # fmt: on

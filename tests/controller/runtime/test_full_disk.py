@@ -60,3 +60,16 @@ def test_room_that_deletions_have_freed_is_measured_without_further_writes(tmp_p
         disk.commit()
         disk.sync()
         assert disk.scan(b"row") == [] and disk.spare_bytes > 2_000_000
+
+
+def test_measuring_a_full_disk_does_not_use_up_its_last_room(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(free=7 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with closing(Disk(tmp_path)) as disk:
+        for turn in range(60):
+            disk.put(b"row", b"%d" % turn)
+            disk.measure()
+            disk.commit()
+            disk.sync()
+        assert disk.scan(b"row") == [(b"", b"59")]
+        assert (tmp_path / f"{DATABASE}-wal").stat().st_size < 100_000

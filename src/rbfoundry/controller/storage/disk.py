@@ -349,6 +349,8 @@ class Disk:
         with self._naming_errors():
             self._write(rows | {_LAST_RECORD: self._redo.mark + last_record.to_bytes(8)})
             self._db.commit()
+            if self.spare_bytes < 2 * _RESERVE_BYTES:  # The log then begins again, and does not grow.
+                self._db.execute("PRAGMA wal_checkpoint")
             [(unused,)] = self._db.execute(
                 "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
             )

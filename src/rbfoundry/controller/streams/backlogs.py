@@ -49,6 +49,7 @@ class _Follower:
     returns_by: float = -math.inf  # if its connection has only been reset
     passed: int = 0  # the origin's `_signed`, less the weight that this peer lacks
     excused: int = 0  # how much of its lag came about while the origin did not wait for it
+    is_known: bool = False  # whether it has been in step with this process
 
 
 class Backlogs:
@@ -112,7 +113,8 @@ class Backlogs:
             self._allowed = self._signed + context.share
             return
         peers = [peer for peer in epoch.bits if peer is not context.me]
-        if context.now >= self._surveyed_at + context.timing.retry:
+        has_come = any(peer.link and peer.answered and not self._is_measured(peer) for peer in peers)
+        if has_come or context.now >= self._surveyed_at + context.timing.retry:
             self._surveyed_at, others = (
                 context.now,
                 (each for each in row.lane.rows.values() if each is not row),
@@ -124,6 +126,9 @@ class Backlogs:
         # Where the origin is a quorum alone, its peers must also confirm a batch before it grows old.
         slack = 0 if epoch.has_brief_quorums else self._history.room // (4 * len(epoch.seats))
         self._allowed = min((self._follow(row, peer, slack) for peer in peers), default=self._signed)
+
+    def _is_measured(self, peer: Peer) -> bool:
+        return peer in self._followers and self._followers[peer].counts is not None
 
     def _is_in_step(self, peer: Peer) -> bool:
         return peer in self._followers and self._context.now < self._followers[peer].moves_by
@@ -143,7 +148,8 @@ class Backlogs:
             return self._signed + slack
         excess = self._signed - follower.passed - slack
         if not was_in_step:
-            is_back = row.urgent or not self.is_starting  # Or else each start would add a batch to its lag.
+            is_back = row.urgent or follower.is_known  # Or else each start would add a batch to its lag.
+            follower.is_known = True
             follower.excused = excess - self._room + (self._room // _HEADROOM if is_back else 0)
         follower.excused = max(0, min(follower.excused, excess))
         if excess > follower.excused:

@@ -15,6 +15,11 @@ _RANGE = re.compile(r"(?:('(?:[^']|'')+'|[\w.]+)!)?(\$?[A-Z]{1,3}\$?\d+:\$?)([A-
 _CELL = re.compile(r"'(?:[^']|'')+'!|(?<![\w$:])(\$?[A-Z]{1,3}\$?\d+)(?![\w:(!])")
 """It passes over a sheet's name, which may have a word such as FY27."""
 
+_SHEETS = re.compile(r"'[^'!]+:[^'!]+'!|[\w.]:(?:'(?:[^']|'')+'|[\w.]+)!")
+_COMPUTED = re.compile(r"\b(?:OFFSET|INDIRECT)\(")
+"""A formula's rows cannot be read off if a range of it spans sheets or is computed."""
+_WHOLE_ROWS = re.compile(r"(?<![\w$])\$?(\d+):\$?(\d+)\b")
+
 
 class _Range(NamedTuple):
     rows: range
@@ -36,11 +41,16 @@ def _ranges(text: str, edit: SheetEdit, is_own: bool) -> Iterator[_Range]:
                 yield _Range(rows, columns, found)
 
 
-def grown(text: str, edit: SheetEdit, *, widens: bool, is_own: bool = True) -> str:
-    """Each range that ends just above the new rows takes them in, and if it `widens`, new columns too."""
+def grown(text: str, edit: SheetEdit, *, widens: bool, is_own: bool = True, if_whole: bool = False) -> str:
+    """Each range that ends just above the new rows takes them in, and if it `widens`, new columns too.
+
+    With `if_whole`, one over a part of a table does not, since it may stand for another group's rows.
+    """
     for one in reversed(list(_ranges(text, edit, is_own))):
         row, column = one.rows[-1], one.columns[-1]
         while len(one.rows) > 1 and edit.models.get(row + 1) in one.rows:
+            if if_whole and (table := edit.tables.get(row + 1)) and table.start < one.rows.start:
+                break
             row += 1
         while widens and edit.headers.get(column + 1) in one.rows:
             column += 1
@@ -62,9 +72,12 @@ def grown_for_sorting(reference: str, edit: SheetEdit, what: str, has_total: boo
 
 def require_covered(formula: str, edit: SheetEdit, place: str, is_own: bool) -> None:
     """A formula over several of a table's rows may be a total in which a new one belongs."""
+    is_named = is_own or edit.sheet.name.replace("'", "''").casefold() in formula.casefold()
+    if edit.tables and (_SHEETS.search(formula) or (is_named and _COMPUTED.search(formula))):
+        raise InputError(f"the formula of {place} may leave out the new row {min(edit.tables)}")
     by_column = defaultdict[range, list[range]](list)
     as_ranges = _CELL.sub(lambda found: f"{found[1]}:{found[1]}" if found[1] else found[0], formula)
-    for one in _ranges(as_ranges, edit, is_own):
+    for one in _ranges(_WHOLE_ROWS.sub(r"A\1:A\2", as_ranges), edit, is_own):
         by_column[one.columns].append(one.rows)
     for number, table in edit.tables.items():
         for parts in by_column.values():

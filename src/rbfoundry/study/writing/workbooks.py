@@ -39,7 +39,7 @@ def edited_workbook(data: bytes, edits: Sequence[SheetEdit]) -> tuple[bytes, Cle
             for name in _all(book[main], "definedName"):
                 widens = name.getAttribute("name").startswith("_xlnm.")  # a filter's range, or a print area
                 for text in _texts(name):
-                    text.data = grown(text.data, edit, widens=widens, is_own=False)
+                    text.data = grown(text.data, edit, widens=widens, is_own=False, if_whole=not widens)
                     require_covered(text.data, edit, f"the name {name.getAttribute('name')}", False)
     for title, (part, _) in sheets.items():
         if _FORMULA.search(book.archive.read(part).replace(b"\0", b"")):
