@@ -12,7 +12,7 @@ Rank 2. Found by the testing of the cluster at its limits, on separate machines.
 
 A plain queue was rejected, since eight studies with hours of `--time` would stall all others. So a run makes way for one that waits, after 30 s for a new study. A later run finds the batch's answers, but computes the rest again. So each of a study's turns is twice its last, which bounds the repeated work. Four places are kept for first turns, and returning studies queue for the other four.
 
-The first version had one set of places, and let a study come back only for one that had been held twice as long as its own last run. A new user's test starved it there, beside eight long studies and a trickle of small ones that kept every run young.
+The first version had one set of places, and let a study come back only for one that had been held twice as long as its own last run. A new user's test starved it there, beside eight long studies and a trickle of small ones that kept every run young. The second left places free while returning studies waited, which another such test found. Those now borrow free places, and keep their turn in the queue.
 
 **Cost.** Beyond eight open studies, a new one can wait 30 s for each four long ones before it, and a long one repeats some computing.
 

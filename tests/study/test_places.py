@@ -56,6 +56,13 @@ def test_a_study_that_gave_way_gets_an_unbroken_run_beside_endless_and_ever_new_
     pytest.fail("it starved")
 
 
+def test_no_place_is_free_while_a_study_waits():
+    places, names = Places(), [f"s{number}" for number in range(MOST_RUNNING)]
+    places.deal(names, 0)
+    assert set("abcd") < places.deal([*names, *"abcd"], 100)
+    assert all(places.deal(names, now) == set(names) for now in range(110, 1000))
+
+
 def test_no_study_is_interrupted_while_none_waits():
     places, names = Places(), [f"s{number}" for number in range(MOST_RUNNING)]
     assert places.deal(names, 0) == places.deal(names, 1e6) == set(names)

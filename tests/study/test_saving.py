@@ -70,6 +70,15 @@ def before_the_check(monkeypatch, action):
     monkeypatch.setattr(module, "_require_as_proven", lambda *its: (action(), check(*its)))
 
 
+def test_a_save_of_the_network_file_during_the_check_is_not_left_behind(tmp_path, monkeypatch):
+    path = copied(tmp_path, "fleet.csv", "pair.toml", "spurs.toml", "triangle.toml")
+    name, design = next((name, one) for name, one in designs(path).items() if len(one.sites) == 3)
+    corrected = design.network.replace("price = 1,", "price = 2,")
+    before_the_check(monkeypatch, lambda: (tmp_path / "triangle.toml").write_text(corrected))
+    with pytest.raises(InputError, match=r"triangle\.toml was saved meanwhile"):
+        accepting(path, **{name: "buy {} to {} at price 3, 2 ms".format(*design.sites)})
+
+
 def test_a_save_during_the_check_is_kept(tmp_path, monkeypatch):
     path = copied(tmp_path, "region.xlsx")
     before_the_check(monkeypatch, lambda: edit(path, lambda sheet, _: sheet.cell(2, 6, "127.9.9.9")))

@@ -9,6 +9,7 @@ from rbfoundry import api
 from rbfoundry.core.errors import InputError
 from rbfoundry.fleet.inventory.networks.link_tables import Link
 from rbfoundry.study.designs import variant_of
+from rbfoundry.study.report import tables
 from rbfoundry.study.review import costs_in
 from rbfoundry.study.running import Study
 from tests.study.staged import Staged, links_in, study
@@ -76,6 +77,12 @@ async def test_a_what_if_with_another_number_of_controllers_does_not_stand_for_t
     rows = await study(Staged(lambda _: 0), [chain], what_if)
     added = [row.variant.count("add a") for row in rows.values() if row.suggested]
     assert [count for count in added if count] == [2]
+
+
+async def test_a_page_shows_a_rent_as_it_was_quoted():
+    (row,) = (await study(Staged(lambda _: 0), [ring([2, 2, 2], "crash:1")], "as it is")).values()
+    for rent, shown in (4212.25, "4,212.25"), (416.625, "416.625"), (900.0, "900"):
+        assert f">{shown}</td>" in tables([replace(row, rent=rent)])
 
 
 async def test_advice_says_which_origins_can_be_served():

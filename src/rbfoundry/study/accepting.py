@@ -30,6 +30,9 @@ def accept(path: Path, mapping: Path, options: ReadOptions, variants: Mapping[De
     with turn_in(path.resolve().parent), ExitStack() as stack:
         options, read = replace(options, answers=load_answers(mapping)), Contents()
         before = read_inventory(path, options, contents=read)  # It may have been saved during the proofs.
+        if others := {file.resolve() for file in before.named_files(path.parent) if file.is_file()} - {*read}:
+            read |= {file: file.read_bytes() for file in others}  # The reader keeps only spreadsheets.
+            before = read_inventory(path, options, contents=read)
         edits, groups = Edits(before, path.parent), {group.name: group for group in before.groups}
         for design in variants:
             group = groups.get(design.name)

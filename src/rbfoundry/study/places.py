@@ -3,9 +3,11 @@
 A study that gives up its place loses little: its searches go on, and its next run finds their answers. So one
 whose turn is over makes way for one that waits. Half of the places are for first turns, which are short. The
 others go to returning studies in order, and each turn there is twice the last, so that every study ends.
+Those that wait for such a turn run in any free place meanwhile.
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import islice
 from math import inf
 from typing import NamedTuple
 
@@ -40,7 +42,7 @@ class Places:
             (n for n in names if n not in known), self._on_offer(places, now), strict=False
         ):
             self._give(place, _Turn(name, FIRST_TURN_SECONDS, now + FIRST_TURN_SECONDS))
-        return self._running()
+        return self._running() | set(islice(self._returning, MOST_RUNNING - len(self._turns)))
 
     def _running(self) -> set[str]:
         return {turn.study for turn in self._turns.values()}

@@ -66,7 +66,7 @@ def costs_in(rows: Sequence[Row]) -> list[Costs]:
     for row in (row for row in others if row.suggested and row.design.faults == first.design.faults):
         rent = "no quote for its rent" if row.rent is None and "buy " in row.variant else ""
         if row.rent is not None and first.rent is not None and row.rent != first.rent:
-            rent = f"rent {row.rent:,.0f} a month, from {first.rent:,.0f}"
+            rent = f"rent {row.rent:,.12g} a month, from {first.rent:,.12g}"
         changes = re.sub(r"\bwithin (?=\d+ ms)", "allow ", row.variant)
         lines.append(Costs(f"The same, if you {changes}", row.price, row.delay, rent))
     return lines
