@@ -15,7 +15,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 | [serving](serving) | HTTP, commands and starting processes | [A plain start](serving/plain-start.md) |
 | [testing](testing) | Fault tests, and timings of releases | [Testing the promises from outside](testing/chaos.md) |
 
-[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.10.0 leaves open](open-in-0.10.md) lists unfinished work, leads, and tests that nobody has read a second time. [The list for 0.8.0](open-in-0.8.md) has the goals for speed and size, which are still not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
+[bugs](bugs) has a note on each bug that was found, under a name that describes it. The scripts that showed them are no longer in the tree: a note cites its script with the last commit that has it, and `git show COMMIT:PATH` prints it. [What 0.11.0 leaves open](open-in-0.11.md) lists unfinished work, leads, and tests that nobody has read a second time. [The list for 0.8.0](open-in-0.8.md) has the goals for speed and size, which are still not reached. [Why the source has 108,000 lines](size-of-the-source.md) says what each package is for, and what a smaller one would cost.
 
 ## Requests
 
@@ -89,6 +89,7 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [Finer points of the search](search/finer-points.md)
 - [Forgetting a verdict without reading the whole ledger](search/learner-forgetting.md)
 - [Requests that may rely on the origin's signature](search/signed-requests.md)
+- [Origins that are dearer than in 0.7.0](search/dearer-than-0.7.md)
 
 ## Proof
 
@@ -158,6 +159,8 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [Plain code where the ledger had speed to spare](ledger/plain-ledger.md)
 - [Tokens after a restore](ledger/tokens-after-a-restore.md)
 - [Vetting a pass without parsing it](ledger/vetting-passes.md)
+- [Rot in the simulator](ledger/rot-in-the-simulator.md)
+- [Why a restart beside two lost machines stops the ledger](ledger/no-restart-beside-two-lost.md)
 
 ## Controller
 
@@ -210,6 +213,9 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [When a program has handled an event](controller/handing-over.md)
 - [The order of one process's calls](controller/order-of-calls.md)
 - [The archive's seal](controller/archive-seal.md)
+- [The last gaps in changes](controller/last-gaps-in-changes.md)
+- [Pacing a burst](controller/pacing-a-burst.md)
+- [Waits that stay](controller/waits-that-stay.md)
 
 ## Live
 
@@ -290,3 +296,5 @@ describes the code as it was when the entry was written. The [manual](../docs/RE
 - [A simulator and a judge for the controller on hash chains](testing/simulator-for-hash-chains.md)
 - [A third reading of the tests for 0.6.0](testing/third-reading-of-the-tests.md)
 - [Fault tests that script their cases](testing/no-luck.md)
+- [Upgrades of running groups](testing/upgrades-of-running-groups.md)
+- [Pages that disagreed, and weakened promises](testing/weakened-promises.md)

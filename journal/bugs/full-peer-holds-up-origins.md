@@ -8,7 +8,7 @@ Rank 2, and never released. Found by an independent test of the fixes for small 
 
 **Cause.** A member used to die on a full disk, and now waits. Its origins took it for a slow member, which gets over a minute for such a file, and more while it says that it is fetching.
 
-**Fix.** A member's standing says that its disk is full, and no origin then waits for it. Earlier releases ignore the field. Clearing only its claim to be fetching was tried first, and left the minute.
+**Fix.** A member's standing says that its disk is full, and no origin then waits for it. It also stops saying that it is fetching, which alone still leaves the minute, as beside an origin of 0.10.0.
 
 **Cost.** That member may get `missed` once it has room again, like one that was down.
 

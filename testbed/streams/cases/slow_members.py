@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 from rbfoundry.controller.config import Limits
 from rbfoundry.controller.streams import wire
+from rbfoundry.controller.streams.bodies.pulling import Pulling
 from rbfoundry.controller.streams.forgetting import RESERVE_BYTES
 from rbfoundry.controller.streams.reading import log
 from testbed.streams.cases.stage import A_WHILE, CRAMPED, SHARE, is_confirmed, payloads, shrink_disk
@@ -272,3 +273,12 @@ def a_slow_member_outlives_an_origin_that_has_restarted_often(urgent=False):
     world.run(30 * A_WHILE)
     kept = {call.payload for call in calls} & {*payloads(world, "b")}
     assert len(kept) > 4 and not world.missed("c") and kept <= {*payloads(world, "c")}
+
+
+@patch.object(Pulling, "is_fetching", True)
+def a_full_member_claims_no_progress_to_origins_of_an_earlier_release():
+    world = World.running("crash-3")
+    shrink_disk(world, "c", (8 << 20) - RESERVE_BYTES)
+    world.run(A_WHILE)
+    peers = world["a"].machine.context.connected()
+    assert {peer.name: peer.standing.is_fetching for peer in peers} == {"b": True, "c": False}

@@ -64,7 +64,7 @@ class Statuses:
             is_admitted,
             met=tuple(folder.met[name] for name in now.certificate.names if name in folder.met),
             saves_for_peers=True,
-            is_fetching=is_fetching,
+            is_fetching=is_fetching and not is_full,  # Release 0.10.0 reads only this.
             is_full=is_full,
         )
         if standing != self._standing:
