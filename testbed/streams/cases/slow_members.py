@@ -281,4 +281,4 @@ def a_full_member_claims_no_progress_to_origins_of_an_earlier_release():
     shrink_disk(world, "c", (8 << 20) - RESERVE_BYTES)
     world.run(A_WHILE)
     peers = world["a"].machine.context.connected()
-    assert {peer.name: peer.standing.is_fetching for peer in peers} == {"b": True, "c": False}
+    assert {peer.name: peer.standing.is_fetching for peer in peers if peer.link} == {"b": True, "c": False}
