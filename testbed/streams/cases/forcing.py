@@ -6,9 +6,11 @@ from testbed.streams.cases.stage import (
     A_WHILE,
     all_data,
     all_vote,
+    data_of,
     is_confirmed,
     is_ready,
     listed_stream,
+    payloads,
     set_moods,
 )
 from testbed.streams.liar import payload_of
@@ -92,3 +94,23 @@ def an_orderly_closing_follows_a_forced_one():
     world.change("aefh")
     world.rest()
     assert world.closed == 3
+
+
+def an_emptied_member_keeps_the_order_across_a_forced_closing_while_a_peer_has_yet_to_answer():
+    world = World.running("liar-4")
+    earlier = world.send("a", confirm=True, wait=A_WHILE)
+    [old] = (
+        row.stream.id for row in world["a"].machine.context.lanes["a"][False].rows.values() if row.at.count
+    )
+    world.change(force=True)
+    later = world.send("a", wait=A_WHILE)
+    world.rest()
+    world.cut("b", "d")
+    world.drop(data_of(world, old))
+    world.restore("b")
+    world.run(A_WHILE)
+    world.drop(None)
+    world.run(A_WHILE)
+    assert payloads(world, "b") == [earlier.payload, later.payload]
+    world.mend()
+    world.rest()

@@ -51,10 +51,11 @@ def test_a_group_goes_on_from_a_replaced_epoch_that_it_had_been_given_after_all(
     follow("slip", "one", "--discard")
     running = group_in("given").chain
     shutil.rmtree("given")
-    with pytest.raises(InputError, match=r"after the discarded\.json"):
+    with pytest.raises(InputError, match="Take back a mistake"):
         running.extended(group_in("slip").chain)
     run("keys", "three", "--after", "slip/discarded.json", "--discard", *LIAR)
     assert running.extended(group_in("three").chain).latest.faults == ("byzantine:1",)
+    assert group_in("three").epoch > group_in("slip").epoch, "so that no member with the slip can show it"
     follow("four", "three")
 
 

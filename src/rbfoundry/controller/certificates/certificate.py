@@ -348,8 +348,8 @@ class Chain:
         if before is not last or new.previous != last.digest:
             number = last.number if before is last else new.number
             raise Conflict(
-                f"the operator of group {last.name} has signed two different epochs {number}. If one was "
-                "discarded though members had it, sign the next after the discarded.json that `keys` kept"
+                f"the operator of group {last.name} has signed two different epochs {number}. Keep to the "
+                "files that most members run, and see 'Take back a mistake' in docs/controller-changes.md"
             )
         if (new.name, new.share) != (last.name, last.share):
             raise InputError(f"{what} has another name or share than the group's first epoch")

@@ -33,12 +33,12 @@ def discard(good: Chain, records: Sequence[Record], key: Ed25519PrivateKey) -> D
     try:
         signed = reduce(lambda chain, record: record.extending(chain), records, good)
     except Conflict:  # `good` was itself replaced.
-        return Discarded((), next(filter(None, (record.chain_of(last) for record in records))))
-    mistakes = signed.after(last.number)
-    if not any(_is_harmful(each, last) for each in mistakes):
-        return Discarded(mistakes)
+        signed = next(filter(None, (record.chain_of(last) for record in records)))
+    else:
+        if not any(_is_harmful(each, last) for each in signed.after(last.number)):
+            return Discarded(signed.after(last.number))
     copies = [last]
-    for each in mistakes:
+    for each in signed.after(last.number):
         copy = replace(last, number=each.number, previous=copies[-1].digest, gone=(), force=False, follows=())
         copies.append(copy.signed(key))
     return Discarded(tuple(copies[1:]), signed)

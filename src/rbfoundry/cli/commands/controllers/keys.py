@@ -200,13 +200,16 @@ def command(
                 write_json(folder / DISCARDED_FILE, Group.of(discarded.replaced))
             if records and not elsewhere:
                 records[0].note_copy(folder / OPERATOR_KEY)
+            if discarded.replaced and not elsewhere:  # This copy of the key would sign after that file.
+                recording.enter_context(Record(folder / OPERATOR_KEY).adding(group.chain))
     except AlreadySigned as error:
         raise InputError(f"{error}. If no member was ever given it, pass --discard") from None
     _report(folder, group, keys, last, elsewhere or folder / OPERATOR_KEY)
     if discarded.replaced:
         paragraph(
-            "Give no member the discarded files. If one has them after all, it refuses these, and never "
-            f"shows epoch {group.epoch}. Then sign again with `--after {folder / DISCARDED_FILE} --discard`."
+            "Give no member the discarded files. A member that has them after all refuses these, and never "
+            f"shows epoch {group.epoch}. If others show it, start that member on an empty folder. Only if "
+            f"none does, sign again with `--after {folder / DISCARDED_FILE} --discard`."
         )
     if locks and keys:
         paragraph("The key files are locked by its passphrase. Copy each out with `rbfoundry fleet export`.")
