@@ -100,7 +100,11 @@ def waiting_runs(record, rest):
                 names = absent | {label[0] for label in new if lacks_holders}
                 need(_names_one(rest.healths[run.label], names), "health", f"{run.label} hides why it waits")
                 waiting.append(run)
-    return waiting + _leaving_runs(record, rest, closed)
+    leaving = _leaving_runs(record, rest, closed)
+    for run in leaving:
+        names = absent | {label[0] for label in new}
+        need(_names_one(rest.healths[run.label], names), "health", f"{run.label} hides why it does not leave")
+    return waiting + leaving
 
 
 def _is_attested(record, rest, run):
