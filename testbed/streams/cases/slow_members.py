@@ -282,3 +282,23 @@ def a_full_member_claims_no_progress_to_origins_of_an_earlier_release():
     world.run(A_WHILE)
     peers = world["a"].machine.context.connected()
     assert {peer.name: peer.standing.is_fetching for peer in peers if peer.link} == {"b": True, "c": False}
+
+
+def a_slow_member_at_the_historys_end_misses_no_more_through_many_restarts():
+    """The origin's estimates leave no room to spare, so only keeping what c lacks can save it."""
+    world, calls = _with_a_slow_member(**CRAMPED), []
+    world.slow_down("ab", "c", SLOW // 8)
+    world.crash("c")
+    world.run(A_WHILE)
+    for _ in range(12):
+        world.send("a", SHARE // 4, wait=0.1)
+    world.start("c")
+    world.run(1)
+    for _ in range(20):
+        world.restart("a")
+        calls.append(world.send("a", 9 * SHARE // 10, wait=3.5))
+        assert world["a"].machine.history.kept < 3 * SHARE
+    world.run(30 * A_WHILE)
+    accepted = {call.payload for call in calls if call.id}
+    assert len(accepted) > 3 and len(world.missed("c")) == 1 and accepted <= {*payloads(world, "c")}
+    world.rest()

@@ -176,9 +176,11 @@ add("8 files may take the alarms' room", "a_disk_that_cannot_hold_the_shares_is_
 add("8 an origin deletes what a slow peer lacks",
     "a_slow_member_that_returns_at_the_historys_end_misses_no_more",
     BACKLOGS + "lacked_from", "", "return MAX_COUNT")
-add("8 a start deletes before its peers have answered", "a_slow_member_is_waited_for_through_many_restarts",
+add("8 a start deletes before its peers have answered",
+    "a_slow_member_at_the_historys_end_misses_no_more_through_many_restarts",
     BACKLOGS + "lacked_from", "self.is_starting or ", "")
-add("3 an origin signs though it cannot delete", "a_slow_member_is_waited_for_through_many_restarts",
+add("3 an origin signs though it cannot delete",
+    "a_slow_member_at_the_historys_end_misses_no_more_through_many_restarts",
     SIGNING + "_may_sign", "row.lane.is_pinned", "False")
 add("a batch names any number of processes", "a_batch_that_names_processes_without_end_convicts_its_origin",
     "batches:check_body", "> _MOST_NAMED", "< 0")
