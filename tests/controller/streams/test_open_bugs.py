@@ -53,6 +53,19 @@ def test_a_member_that_is_written_off_while_it_runs_delivers_no_alarm_alone(trig
     demand(world.who_has(alarm.payload) in ("", "abcd"), "only d has delivered the alarm")
 
 
+@with_control("new-starts-outrun-confirmations")
+def test_an_ordinary_burst_waits_while_the_only_other_holder_is_a_new_start(trigger):
+    world = World.running("uniform-3", **CRAMPED)
+    world.send("a", wait=1)
+    world.kill("c")
+    world.restart("b" * trigger)
+    world.run(A_WHILE)
+    calls = [world.send("a", SHARE // 5, wait=0.01) for _ in range(16)]
+    world.run(A_WHILE)
+    assert world.who_has(calls[0].payload) == "ab"
+    demand(all(call.unconfirmed_at > world.now for call in calls), "the origin has given some of them up")
+
+
 @with_control("streams-keep-rows-for-good")
 def test_a_folder_stops_growing_once_its_history_is_full(trigger):
     """The Byzantine member sends the same either way, but opens a stream for each batch."""
