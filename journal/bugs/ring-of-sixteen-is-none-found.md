@@ -24,5 +24,6 @@ Those rules have the same price and delay. A waiting circuit is offered as soon 
 One such plan costs 3,940. The checker passed it in 1.1 CPU seconds, and the whole proof took 15.
 
 **What is left.** A plan that only just meets a limit on delay or sends can still be missed. Nothing here changed that: the construction meets such limits by trying again, and no theorem says when a plan exists.
+One origin of draw 30090 got its plan after 1,241 and 3,136 steps with two seeds, and none in 7,000 with a third. That seed is an expected failure in the same file as the tests below.
 
 **Tests.** `test_a_ring_of_sixteen_with_six_links_each_gets_a_plan_in_a_few_tries` and the test before it, in tests/search/networks/test_construction.py.

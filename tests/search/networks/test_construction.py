@@ -116,6 +116,13 @@ def test_it_adds_shortcuts_where_its_paths_are_too_slow(seed):
     assert_proven(problem, *referee.harvest.found)
 
 
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md: a tight limit is met only by trying again")
+def test_a_search_of_the_usual_length_finds_a_plan_that_only_just_meets_its_limit_on_delay():
+    """The test above proves that there is one."""
+    _, problem, limits = drawn_request(30090)
+    first_plan(problem.from_origin("a3"), limits)
+
+
 def test_a_ring_in_which_each_node_has_only_six_links_gets_a_plan_with_a_quick_proof():
     assert constructed(ring([1] * 13, THREE_CRASH_OR_TWO_LIE, reach=3))
 
