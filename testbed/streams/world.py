@@ -3,7 +3,7 @@
 Members are given by label. Where a method takes several, a string stands for labels of one letter.
 """
 
-from itertools import product
+from itertools import pairwise, product
 from math import inf
 from random import Random
 from string import ascii_lowercase
@@ -321,7 +321,9 @@ class World:
 
     def slow_down(self, senders, receivers, bytes_per_second):
         """A slow link is no fault, unless it is too slow to count as progress."""
-        self.record.slow += [[label, self.now, inf] for label in receivers]
+        links = {(self[sender], self[receiver]) for sender, receiver in product(senders, receivers)}
+        relayed = {pipe.receiver.label for pipe in self.network.pipes() if links & {*pairwise(pipe.path)}}
+        self.record.slow += [[label, self.now, inf] for label in sorted({*receivers, *relayed})]
         if bytes_per_second < self.limits.progress_bytes:
             self.disturb()
         self.note(f"links from {' '.join(senders)} to {' '.join(receivers)} carry {bytes_per_second} B/s")

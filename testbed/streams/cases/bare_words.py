@@ -3,9 +3,10 @@
 from string import ascii_lowercase
 from unittest.mock import patch
 
+from rbfoundry.controller.streams import listing, wire
 from rbfoundry.controller.streams.votes import pacing
 from testbed.streams import lies
-from testbed.streams.cases.stage import A_WHILE, set_moods
+from testbed.streams.cases.stage import A_WHILE, listed_stream, set_moods
 from testbed.streams.designs import BRACHA, Design
 from testbed.streams.world import World
 
@@ -42,3 +43,20 @@ def an_origin_that_is_first_in_a_burst_is_not_paced_as_if_it_were_alone():
         world.run(0.1)
     call = world.send("a", wait=0.3)
     assert world.who_has(call.payload) == "abcd"
+
+
+@patch.object(listing, "MOST_HEARSAY", 8)
+def a_liars_claim_buys_no_repeats_once_a_flood_is_over():
+    """Each connection begins with more streams than a peer has room for. Only a is shown the liar's last."""
+    world = World.running("liar-4", liars="d")
+    set_moods(world, lies.idle)
+    for rank in range(2, 12):
+        listed_stream(world, world["d"], rank=rank)
+    world.restart("b")
+    world.run(A_WHILE)
+    world["d"].say("a", wire.Counts(world["d"].open_stream(rank=12), False, 1, 0))
+    world.run(A_WHILE)
+    repeats = []
+    world.drop(lambda sender, _, message: sender == "a" and repeats.append(message))
+    world.run(A_WHILE)
+    assert not repeats

@@ -11,6 +11,7 @@ from testbed.streams.cases.stage import (
     set_moods,
 )
 from testbed.streams.judge.record import Violation
+from testbed.streams.squeeze import Squeeze
 from testbed.streams.world import World
 
 pytestmark = pytest.mark.xfail(strict=True, raises=(AssertionError, Violation), reason="a known issue")
@@ -36,3 +37,7 @@ def test_a_liars_open_slot_does_not_keep_an_emptied_member_recovering():
 
 def test_restarts_add_nothing_to_a_slow_members_lag_in_the_urgent_lane():
     slow_members.a_slow_member_outlives_an_origin_that_has_restarted_often(urgent=True)
+
+
+def test_a_liar_beside_a_slow_member_does_not_let_an_origin_outrun_its_confirmations():
+    assert Squeeze(60000098).run()["confirmed"]

@@ -158,6 +158,10 @@ class Listing:
 
         Each reason for a repeat has its own turns, so no liar's claims can crowd out a correct member's.
         """
+        is_level = link.peer.standing and link.peer.standing.closed >= self._context.folder.closed
+        if link in self.flooded and is_level and 2 * len(link.unlisted) <= MOST_HEARSAY:
+            self.flooded.discard(link)  # The peer has room for all of them now, so once more is enough.
+            return sorted(link.unlisted, key=lambda stream: stream.order)
         queues = defaultdict[tuple[Peer | None, bool], list[StreamState]](list)
         for stream in sorted(link.unlisted, key=lambda stream: stream.order):
             for claimant in self._claimants(link, stream):
