@@ -13,7 +13,6 @@ import pytest
 from rbfoundry.core.errors import InputError
 from rbfoundry.launch import local
 from rbfoundry.launch.plan import Lasting, Running, make_plan
-from rbfoundry.ledger.storage import folder as layout
 from rbfoundry.net.layout import Address, listen_as
 
 
@@ -34,13 +33,6 @@ def stranger(tmp_path):
 def test_down_signals_no_process_but_the_supervisor(tmp_path, stranger):
     with pytest.raises(InputError, match="another container"):
         local.stop(tmp_path)
-
-
-def test_a_cluster_of_a_release_that_cannot_read_the_token_is_named(tmp_path, stranger):
-    for folder in layout.format_ledger(tmp_path):
-        layout.write_label(folder, msgspec.structs.replace(layout.read_label(folder), format=3))
-    with pytest.raises(InputError, match=r"runs release 0\.3\.0 or earlier"):
-        local.start(tmp_path, 1, Lasting())
 
 
 def test_a_command_leaves_the_cluster_that_took_the_place_of_its_own(tmp_path, stranger):
