@@ -105,6 +105,7 @@ class Actor(Controller):
         """It goes on from the last position that was logged, as one that wants each delivery once does."""
         machine, disk = self.machine, self._setup.disk
         self.links.second_dial_seconds = math.inf
+        self.links.split = lambda frame: [frame]  # type: ignore[method-assign]  # The run counts frames.
         self._lines = machine.voting.lines
         self._log = self._resources.enter_context(self.folder.with_name(LOG).open("a+b"))
         self._log.seek(0)
