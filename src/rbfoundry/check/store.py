@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 from rbfoundry.check._native import ffi, lib
 from rbfoundry.check.space import Space
-from rbfoundry.check.spill import Spill
+from rbfoundry.check.spill import Seals, Spill
 from rbfoundry.core.accounts import Tally
 from rbfoundry.core.deadline import NEVER, Deadline
 from rbfoundry.core.verdict import Reason
@@ -90,9 +90,12 @@ def drain(buffer: Any) -> bytes:
 
 
 class Store:
+    """With its states in files, it raises ValueError rather than return or expand damaged ones."""
+
     def __init__(self, space: Space, room: Room, max_states: int | None = None) -> None:
         self.space = space
         self.room = room
+        self._seals = Seals() if room.spill else None
         self.native = ffi.new("Store *")
         if room.spill:  # Its blocks go with it, unless they are cleared sooner.
             self.native.resize = room.spill.resize
@@ -118,6 +121,15 @@ class Store:
     def _slots(self) -> int:
         return int(self.native.slot_mask + 1 if self.native.slots else 0)
 
+    @property
+    def _bytes(self) -> memoryview:
+        return memoryview(ffi.buffer(self.native.states.bytes, self.native.states.used))
+
+    def seal(self) -> None:
+        """Take the checksums of new states, before the system has had time to move them to the disk."""
+        if self._seals:
+            self._seals.extend(self._bytes)
+
     def states(self, low: int, high: int) -> bytes:
         self._require_stored(low, high)
         width = self.space.width
@@ -129,6 +141,7 @@ class Store:
         if rest:
             raise ValueError(f"a batch of {len(batch)} bytes: expected states of {self.space.width} each")
         self.raise_if_full(lib.store_insert(self.native, batch, count))
+        self.seal()
 
     def seed(self, sink: Sink) -> None:
         """Generate the initial states, into a sink that is empty."""
@@ -144,7 +157,7 @@ class Store:
         position = ffi.new("uint64_t *", part.start)
         status = lib.store_expand(self.native, position, part.stop, sink.native)
         _require_successors(status)
-        end = position[0]
+        self._require_stored(part.start, end := position[0])  # The disk may have been read again meanwhile.
         return range(part.start, end), self.states(end, end + 1) if status == lib.VIOLATION else None
 
     def clear(self) -> None:
@@ -153,6 +166,7 @@ class Store:
         lib.store_free(self.native)
         self.native.states = ffi.NULL, 0, 0
         self.native.slots, self.native.slot_mask, self.native.count = ffi.NULL, 0, 0
+        self._seals = self._seals and Seals()
 
     def raise_if_full(self, status: int) -> None:
         if status == lib.STATE_LIMIT:
@@ -172,3 +186,5 @@ class Store:
     def _require_stored(self, low: int, high: int) -> None:
         if not 0 <= low <= high <= len(self):
             raise IndexError(f"positions {low} to {high}: expected 0 to {len(self)}")
+        if self._seals:
+            self._seals.require(self._bytes, low * self.space.width, high * self.space.width)

@@ -15,6 +15,7 @@ import zstandard
 
 from rbfoundry.check._native import ffi
 from rbfoundry.check.space import Space
+from rbfoundry.check.spill import Kept
 from rbfoundry.check.store import Counters, Room, Store
 from rbfoundry.core.accounts import Tally
 from rbfoundry.shard.counters import WIRE, Tallies
@@ -50,7 +51,7 @@ class Partition:
         self.store.native.generated_for = ffi.from_buffer("Tally[]", self.streams.generated)
         self.store.native.received_from = ffi.from_buffer("Tally[]", self.streams.received)
         self.arrivals, self.interior = Frontier(reserve), Frontier(reserve)
-        self.packed: MutableSequence[bytes | memoryview] = []
+        self.packed: MutableSequence[bytes | Kept] = []
         self.packed_states = 0
         self._positions, self._offsets = array("q"), array("q", [0])
         """Where each slice of the border begins, in the unpacked store and along the border."""
@@ -82,6 +83,7 @@ class Partition:
     def notice(self, frontier: Frontier) -> None:
         """Put the states stored since the last call in `frontier`."""
         if (end := len(self.store)) > self._noticed:
+            self.store.seal()
             frontier.add(range(self._noticed, end))
             self._noticed = end
 
@@ -126,7 +128,23 @@ class Partition:
             return _compress(self.store.states(start, end)), end
         if not skipped:
             return bytes(self.packed[number]), end
-        return _compress(zstandard.decompress(self.packed[number])[skipped * self.store.space.width :]), end
+        return _compress(self._unpacked(number)[skipped * self.store.space.width :]), end
+
+    def recount(self) -> Iterator[None]:
+        """Tally the states in a new store, a chunk at each step. Raises ValueError unless the counters agree.
+
+        An index that loses slots lets states in twice, and the accounts still balance.
+        """
+        fresh = Store(self.store.space, Room(self.store.room.size, self.store.room.spill))
+        try:
+            for number, start in enumerate(range(0, self.stored, CHUNK_STATES)):
+                end = min(start + CHUNK_STATES, self.stored)
+                fresh.insert(self._unpacked(number) if self.packed else self.store.states(start, end))
+                yield
+        finally:
+            fresh.clear()
+        if (found := fresh.counters.stored) != (expected := self.store.counters.stored):
+            raise ValueError(f"the files of range {self.index} hold {found}: not {expected}")
 
     def books(self) -> bytes:
         """What a checkpoint needs beside the chunks. None of its states may be in the outbox to itself."""
@@ -140,7 +158,7 @@ class Partition:
         )
         return _compress(msgspec.msgpack.encode(books))
 
-    def fill(self, chunk: bytes | memoryview) -> int:
+    def fill(self, chunk: bytes) -> int:
         """Add saved or packed states, which the kernel tallies afresh. Returns how many."""
         with self._uncounted():
             self.store.native.counters.stored = self._filled
@@ -178,7 +196,7 @@ class Partition:
         chunks, self.store.native.max_states = self.packed[::-1], self._open_limit
         self.drop()
         while chunks:
-            self.fill(chunks.pop())
+            self.fill(bytes(chunks.pop()))
         self._require_filled(self.store.counters.stored)
 
     def drop(self) -> None:
@@ -199,6 +217,9 @@ class Partition:
     @property
     def _tallies(self) -> tuple[Tallies, ...]:
         return self.streams.generated, self.streams.received, self.streams.struck, self.streams.heard
+
+    def _unpacked(self, number: int) -> bytes:
+        return zstandard.decompress(bytes(self.packed[number]))
 
     def _require_filled(self, expected: Tally) -> None:
         if self._filled != expected:

@@ -98,6 +98,9 @@ class Shard:
         self._saved_at, self._activity_saved, self._save_seconds = math.inf, 0, 0.0
         self._speedometer = _Speedometer()
         self._problem: str | None = None
+        self._recount: Iterator[None] | None = None
+        self._recounts_at: int | None = None
+        """The activity at which the latest recount began."""
 
     @classmethod
     def within(
@@ -140,7 +143,7 @@ class Shard:
     def can_work(self) -> bool:
         """Whether `work` would get anything done."""
         may_search = self.holding.has_work and not (self._held_back or self._is_ahead)
-        return self._running and (may_search or bool(self.holding.to_preload()))
+        return self._running and (may_search or bool(self._recount or self.holding.to_preload()))
 
     @property
     def _is_ahead(self) -> bool:
@@ -205,7 +208,10 @@ class Shard:
             self._speedometer.rest()
             return []
         with self._noting_problems():
-            if self.holding.to_preload() and not self.holding.is_starting:
+            if self._recount:
+                if self._recounts_at != self._activity or next(self._recount, True):
+                    self._recount = None
+            elif self.holding.to_preload() and not self.holding.is_starting:
                 self.holding.preload()
             else:
                 self._activity += 1
@@ -270,6 +276,7 @@ class Shard:
         holding, self._up_to = self.holding, poll.up_to
         is_drained = not any(link.has_news for _, link in self._all_links())
         idle = self._running and is_drained and not (holding.has_work or holding.unsent_bytes)
+        is_asked = idle and poll.counters_at == self._activity
         patience = 3 * self._timing.silence
         return Report(
             self.check,
@@ -291,12 +298,19 @@ class Shard:
             ),
             violation=holding.violation,
             problem=self._problem,
-            counters=holding.counters() if idle and poll.counters_at == self._activity else None,
+            counters=holding.counters() if is_asked and self._is_sound() else None,
             starting=holding.is_starting,
             waits=not holding.has_work,
             stock=self.stock,
             preloaded=holding.preloaded,
         )
+
+    def _is_sound(self) -> bool:
+        """States in files must be counted again before the counters may go. This starts that if need be."""
+        if self.holding.room.spill and self._recounts_at != self._activity:
+            self._recounts_at = self._activity
+            self._recount = chain(*(partition.recount() for partition in self.holding.partitions.values()))
+        return self._recount is None
 
     def _take(self, sender: int, parcel: Parcel) -> None:
         if self._running:

@@ -23,6 +23,8 @@ _CHECK = "[0-9a-f]" * NAME_DIGITS
 """The operator chose the folder above, so it may hold other things."""
 _JOB = "job"
 """A file beside a check's checkpoints, with the id of the job that needs them."""
+_STANDS_FOR = "stands-for"
+"""Another, with the most workers that this one has had room for. Any value costs only time."""
 _log = logging.getLogger(__name__)
 
 
@@ -42,6 +44,17 @@ class Folder:
         self._measure()
         self.jobs[subject] = job
         return Files(self, self.path / subject, job)
+
+    def stands_for(self, subject: str, asked: int) -> int:
+        """At least `asked`, and enough for that subject's checkpoints, which a new director cannot know."""
+        file, before = self.path / subject / _STANDS_FOR, 1
+        with contextlib.suppress(OSError, ValueError):
+            before = int(file.read_text())
+        if asked > max(before, 1):
+            with contextlib.suppress(OSError):
+                file.parent.mkdir(parents=True, exist_ok=True)
+                file.write_text(str(asked))
+        return max(asked, before)
 
     def room(self, size: int) -> Room:
         """For the states of a shard that stands in for others. They do not count toward `max_bytes`."""

@@ -348,12 +348,14 @@ class ShardHost:
             raise NotReadyError
         if space.exception():
             self._building = None
-        saved = Checkpoints(self._folder.open(job.subject, job.owner), job.name) if self._folder else None
-        room = None
-        if job.stands_for > 1:
-            if self._folder is None:
-                raise InputError("it has no folder for the states of missing workers")
-            room = self._folder.room(job.stands_for * self._max_bytes)
+        saved = room = None
+        if self._folder:
+            name = replace(job, stands_for=1).name  # The states are the same in any room.
+            saved = Checkpoints(self._folder.open(job.subject, job.owner), name)
+            if (stands_for := self._folder.stands_for(job.subject, job.stands_for)) > 1:
+                room = self._folder.room(stands_for * self._max_bytes)
+        elif job.stands_for > 1:
+            raise InputError("it has no folder for the states of missing workers")
         return Shard.within(
             self._max_bytes, job.name, secrets.randbits(63), space.result(), self._timing, saved, room
         )
