@@ -213,7 +213,7 @@ def a_survivor_that_serves_nothing_hides_no_loss():
     world.start("b")
     world.drop(lambda sender, _, message: sender == "a" and is_offer(message) and _is_of(world, message, old))
     _force(world, "abghijk", "cdef")
-    later = world.send("a", wait=A_WHILE)
+    later = world.send("a", wait=3 * A_WHILE)
     assert "b" in world.who_has(later.payload) and not world.missed("b")
     world.kill("a")
     world.run(6 * A_WHILE)
@@ -284,3 +284,88 @@ def a_removed_survivor_owes_no_stream_that_it_has_deleted():
     world.change("befg", via="b")
     world.run(6 * A_WHILE)
     assert world["a"].run.exited and world.who_has(calls[-1].payload) == "abcdefg"
+
+
+def _has_in_order(world, names, calls):
+    sent = [call.payload for call in calls]
+    return all([each for each in payloads(world, name) if each in sent] == sent for name in names)
+
+
+def _emptied_long_after_force(count):
+    """f is added later, and d is down, so fewer than a lasting set can show f the closed epoch."""
+    world = World.running("liar-4")
+    calls = [world.send("a", confirm=True, wait=0.1) for _ in range(count)]
+    world.kill("c")
+    world.change("abde", gone="c", force=True, via="ab")
+    world.rest()
+    calls.append(world.send("a", wait=A_WHILE))
+    world.change("abdf", via="a")
+    world.rest()
+    world.crash("d")
+    world.restore("f")
+    return world, calls
+
+
+def a_catch_up_long_after_a_forced_closing_keeps_the_order():
+    world, calls = _emptied_long_after_force(200)
+    world.run(3 * A_WHILE)
+    assert _has_in_order(world, "f", calls)
+
+
+def a_slow_catch_up_after_a_forced_closing_keeps_the_order():
+    """An honest set is waited for far longer than a lone claim."""
+    world, calls = _emptied_long_after_force(3)
+    old = world.tap.stream_of(calls[0])
+    world.drop(lambda _sender, _receiver, message: is_offer(message) and _is_of(world, message, old))
+    world.run(9 * A_WHILE)
+    world.drop(None)
+    world.run(3 * A_WHILE)
+    assert _has_in_order(world, "f", calls)
+
+
+def a_lone_holders_batches_come_before_its_later_ones():
+    world, calls = _behind_b(2000, 150)
+    _force(world)
+    later = world.send("a", wait=6 * A_WHILE)
+    assert _has_in_order(world, "abef", [*calls[::2], later])
+
+
+def a_member_that_has_pledged_waits_for_its_slow_peers():
+    """b has the body at once, and the two whose pledges it needs take over a minute."""
+    world, calls = _behind_b(500_000, 1)
+    _force(world)
+    world.slow_down("a", "ef", 12_000)
+    later = world.send("a", wait=20 * A_WHILE)
+    assert not any(map(world.missed, "abef")) and _has_in_order(world, "abef", [calls[0], later])
+
+
+def what_slow_peers_have_yet_to_pledge_is_not_missed():
+    """a hands nothing on until the others have stopped waiting, and have delivered its next batch."""
+    world, [held, _] = _behind_b(500_000, 1)
+    old = world.tap.stream_of(held)
+    world.drop(lambda sender, _, message: sender == "a" and is_offer(message) and _is_of(world, message, old))
+    _force(world)
+    later = world.send("a")
+    for _ in range(6 * A_WHILE):
+        if "b" not in world.who_has(later.payload):
+            world.run(1)
+    assert "b" in world.who_has(later.payload) and "b" not in world.who_has(held.payload)
+    world.network.drop = None
+    world.slow_down("a", "ef", 6000)
+    world.run(20 * A_WHILE)
+    assert world.who_has(held.payload) == "abcdef" and not any(map(world.missed, "abef"))
+
+
+def a_body_that_one_member_is_shown_hides_no_loss():
+    """The survivor that has it serves b alone, as a liar might, and stays in reach."""
+    world, [lost, _] = _behind_b(100_000, 1)
+    old = world.tap.stream_of(lost)
+    world.drop(
+        lambda sender, receiver, message: (
+            sender == "a" and receiver != "b" and is_offer(message) and _is_of(world, message, old)
+        )
+    )
+    _force(world)
+    later = world.send("a", wait=20 * A_WHILE)
+    assert any(world["b"].machine.context.pledges.values()) and world.who_has(later.payload) == "abef"
+    assert [(event.origin, event.count) for event in world.missed("b")] == [("a", 1)]

@@ -120,7 +120,7 @@ add("5 a stream does not wait for its predecessor",
     "a_folder_follows_its_own_broadcast_and_not_only_its_copys",
     VOUCHING + "_follows", "", "return True")
 add("5 a predecessor outlives a forced closing", "what_force_has_lost_is_reported_as_missed",
-    VOUCHING + "_follows", "self._context.is_forced(", "not (")
+    VOUCHING + "_follows", "not is_forced or", "True or")
 add("5 lower streams do not go first", "a_stream_that_has_begun_waits_for_a_lower_one",
     CONTEXT + "sure_count", "", "return 0")
 add("5 a held and stable batch is not vouched for", "the_only_holders_die",

@@ -130,8 +130,23 @@ add("a receipt outlives a downgrade", "a_receipt_says_nothing_of_a_release_that_
 add("a copy is a witness", "copies_that_have_recovered_beside_an_absent_member_are_not_its_witnesses",
     KEEPING + "__init__", "", "is_copy = False")
 add("9 a bare claim hides a loss", "a_survivor_that_serves_nothing_hides_no_loss",
-    SALVAGING + "_is_coming", "self._pulling.skipping.is_salvaging", "True")
-add("9 what is arriving is reported as missed", "a_slow_survivor_is_waited_for",
+    SALVAGING + "_is_arriving", "self._pulling.skipping.is_salvaging", "True")
+add("9 nothing waits across force", "a_catch_up_long_after_a_forced_closing_keeps_the_order",
+    SALVAGING + "awaits", "", "return False")
+add("9 a bare claim holds up later batches", "a_survivor_that_serves_nothing_hides_no_loss",
+    SALVAGING + "awaits", "self._moved[lane][1] + pause", "context.now + 1")
+add("9 later batches overtake what is arriving", "a_member_that_has_pledged_waits_for_its_slow_peers",
+    SALVAGING + "_pause", "self._is_arriving(row)", "False")
+add("9 later batches overtake what is pledged", "a_member_that_has_pledged_waits_for_its_slow_peers",
+    SALVAGING + "_pause", "self._time_to_pledge(row)", "0")
+add("9 later batches overtake what an honest set serves",
+    "a_slow_catch_up_after_a_forced_closing_keeps_the_order",
+    PULLING + "is_assured", "", "return False")
+add("9 slow peers get no time to pledge", "what_slow_peers_have_yet_to_pledge_is_not_missed",
+    SALVAGING + "_is_lost", "self._time_to_pledge(row)", "0")
+add("9 a pledge hides a loss", "a_body_that_one_member_is_shown_hides_no_loss",
+    SALVAGING + "_time_to_pledge", "min(sum(sizes) / SLOWEST_PEER, _LONGEST_PAUSE)", "1e9")
+add("9 what is arriving is reported as missed", "what_slow_peers_have_yet_to_pledge_is_not_missed",
     SKIPPING + "_note_salvage", "", "return")
 add("9 a bare claim hides a trimmed history", "a_survivor_that_serves_nothing_hides_no_trimmed_history",
     SKIPPING + "_is_handed_on", "self._has_time(row, peer)", "True")

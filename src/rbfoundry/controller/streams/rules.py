@@ -81,7 +81,7 @@ class Rules:
         self.statuses = self.statuses_class(context, self.listing, self.voting, self.ballots)
         self.forgetting = Forgetting(context, history, self.readers, self.signing.lacked_from)
         self.pulling = Pulling(context, cache, self.voting, self.forgetting, self.follows_offers)
-        self.salvaging = Salvaging(context, history, self.listing, self.pulling, self.log)
+        self.salvaging = Salvaging(context, history, cache, self.listing, self.pulling, self.log)
         self.vouching = Vouching(
             context,
             history,

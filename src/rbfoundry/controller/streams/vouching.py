@@ -14,7 +14,7 @@ from rbfoundry.controller.streams.salvaging import Salvaging
 from rbfoundry.controller.streams.state import Lane, Row
 from rbfoundry.controller.streams.statuses import Statuses
 from rbfoundry.controller.streams.votes.voting import Voting
-from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Order
+from rbfoundry.controller.streams.wire import MAX_COUNT, Header, Order, Place
 
 
 class Vouching:
@@ -94,11 +94,13 @@ class Vouching:
         return not self._waits_for(row, max(lower, default=None))
 
     def _follows(self, row: Row, header: Header, delivers: bool = False) -> bool:
-        """Whether all that the batch comes after is delivered or missed. Nothing waits across force."""
+        """Whether all that the batch comes after is delivered, missed, or cut off by force."""
         for order, slot in header.afters:
             lower = row.lane.rows.get(order)
-            is_passed = (self._passed(lower, delivers) if lower else 0) >= slot
-            if not is_passed and not self._context.is_forced(order.epoch, row.stream.epoch):
+            if (passed := self._passed(lower, delivers) if lower else 0) >= slot:
+                continue
+            is_forced = self._context.is_forced(order.epoch, row.stream.epoch)
+            if not is_forced or self._salvaging.awaits(row, Place(order, slot), passed):
                 return not self._waits_for(row, order)
         return True
 

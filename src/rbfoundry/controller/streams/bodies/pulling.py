@@ -88,6 +88,17 @@ class Pulling:
             return pledged if now.is_quorum(now.mask([self._context.me, *alike])) else None
         return None
 
+    def is_assured(self, row: Row) -> bool:
+        """Whether an honest set in reach offers the same batch for the next slot, or has yet to answer."""
+        context, at = self._context, row.at
+        offers, sides = (
+            self._offers.get(row, {}).get(at.count, {}),
+            defaultdict[bytes | None, list[Peer]](list),
+        )
+        for peer in context.servers(row, at.count) if self._wanted(row)[0] > at.count else ():
+            sides[offers.get(peer)].append(peer)
+        return any(context.is_honest(row.stream.epoch, side) for side in sides.values())
+
     def claimed(self, row: Row, slot: int) -> bytes:
         """The batch that a survivor of a forced closing offers, if any."""
         offers, claims = self._offers.get(row, {}).get(slot, {}), self._context.claimants(row)
