@@ -13,6 +13,6 @@ The chosen rule has two steps. A member pledges the slot to a batch on a survivo
 
 A wrong guess was that the counts are known as soon as the survivor shows the closing. Two of 600 seeds with forced closings lost a broadcast, since the closing had deleted its stream as empty while the first count was on its way. Members now connect anew to the survivors, and take a whole status. A third seed had a survivor die, and the others waited for it before they skipped to the start of a trimmed history. It now gets 20 s, like any absent peer.
 
-It costs one reconnection at a forced closing. Members poll for each other's holdings, 64 slots at a time, so a long history that only one member has comes slowly. Later broadcasts of the same lane [wait for it while it moves](../bugs/close-reorders-history.md). After a longer standstill it may come as `late`.
+It costs one reconnection at a forced closing. Members poll for each other's holdings, 64 slots at a time, so a long history that only one member has comes slowly. Later broadcasts of the same lane [wait for it while it moves](../bugs/forced-closing-reorders-a-catch-up.md). After a longer standstill it may come as `late`.
 
 A survivor that lies at the closing can still have members agree on batches that a Byzantine or stolen key has signed, or report a false `missed`. Such an epoch was beyond its model. A lost broadcast that no later batch names is known to nobody, and cannot be reported.

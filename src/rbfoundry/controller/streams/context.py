@@ -200,10 +200,7 @@ class Context:
         now, epoch, counts = self.entered, self.epochs[row.stream.epoch], self.counts(row)
         lasting = now.reach(LASTING, counts, 0)
         if self.may_be_split(row.stream):
-            # A peer that has yet to answer may complete a lasting set, and what follows must not pass that.
-            unheard = {peer: MAX_COUNT for peer in now.bits if not (peer.answered or counts_absent)}
-            shown = now.reach(HONEST, self.in_reach(counts), lasting)
-            return min(now.reach(LASTING, counts | unheard, 0), shown)
+            return lasting
         if not (has_ended := epoch.number < self.folder.closed):
             lasting = now.reach(SURVIVING, self.in_reach(counts), lasting)
         if (epoch.has_liars or now.has_liars) and (
