@@ -57,8 +57,9 @@
 - Where a third or more may fail, a change by `keys` or `--offline` beside a dead member stops all but alarms until each member is attested.
 - An alarm can wait up to 3 s at a member that has just started, behind a command that waits for witnesses.
 - A trickling source stalls a fetch. A member stops serving its older batches after a skip, and a full one keeps fetching bodies that it cannot keep. The upgrade's archive is never pruned.
-- A sharded check still waits if the other workers' disks are too small for a missing one's states, or if most have closed ports.
+- A sharded check still waits if the other workers' disks are too small for a missing one's states, or if most have closed ports. A new director does not learn the room of workers that stand in, so a shard that fills after a restart makes the check begin again.
 - After a restore, a batch's pages do not begin again when the proofs are back. Eight deaths from outside can end a check with advice on `--shard-memory`.
+- A member that is given a rival `group.json` cannot restart until the right one is back. The `missed` for a wholly pruned lane rests on counts, so it can be lacking or false in rare cases.
 - A study asks again for retracted plans without a bound. A chart or pivot table does not take in an accepted row, and reasons still have hashed site names.
 - [The ranker's fit](testing/weakened-promises.md) can differ between processors. Key files are not encrypted.
 
@@ -68,5 +69,8 @@
 - A leader with over 1,000 table files scrubs in place, and may miss damage to a filter during an upgrade. A follower of another build returns its own rejections to the client.
 - Workers that are cut off from the leader and 0.4 s from the followers stalled once.
 - On a ring with a silent cut and a paused member, alarms took 30 to 35 s after restarts. Another origin's urgent files may starve a slow member's ordinary lane.
+- A program that keeps writing takes the 8 MiB that a controller's start frees. On a disk with 32 to 36 MiB free, that reserve and the database's log together can stop ordinary broadcasts.
+- One record of disputes under faults had eight answers that were worse than an earlier one. The first had lost a retracted plan, and the others were not traced. Some rival requests took 200 s under faults.
+- Loading 100,000 single requests took 855 s on a busy machine.
 - A mistaken change to more members, which they all hold, cannot be taken back with three `--gone`.
 - `fleet status` and dossiers of rollouts that 0.8.0 made with regions were not tried.

@@ -18,7 +18,7 @@
 
 ## The sweep
 
-On commit 96ef0825, the 10000 seeds from 7,000,000 on all passed. The sweep of 100,000 had not ended when this was written.
+On commit 96ef0825, all 100,000 seeds from 7,000,000 on passed (`python -m testbed.ledger.sweep decay`). The ledger and its simulator are the same in 0.11.0.
 
 ## The long upgrade
 

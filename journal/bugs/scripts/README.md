@@ -1,6 +1,6 @@
 # Ports of the scripts that show old bugs
 
-Testers of earlier releases wrote several hundred scripts, each of which shows one bug on real processes. They are kept outside this repository. `ports.patch` adapts them to 0.9.0, and [this entry](../../testing/ported-scripts.md) explains each port.
+Testers of earlier releases wrote several hundred scripts, each of which shows one bug on real processes. They are kept outside this repository. `ports.patch` adapts them to 0.11.0, and [this entry](../../testing/ported-scripts.md) explains each port.
 
 Apply the patch to a copy of their folder, and run them from the root of a built checkout:
 
