@@ -71,6 +71,7 @@
 - On a ring with a silent cut and a paused member, alarms took 30 to 35 s after restarts. Another origin's urgent files may starve a slow member's ordinary lane.
 - A program that keeps writing takes the 8 MiB that a controller's start frees. On a disk with 32 to 36 MiB free, that reserve and the database's log together can stop ordinary broadcasts.
 - One record of disputes under faults had eight answers that were worse than an earlier one. The first had lost a retracted plan, and the others were not traced. Some rival requests took 200 s under faults.
+- The search for plans may, [like that for sizes](bugs/polish-leads-to-a-disputed-text.md), thin every find into a disputed one.
 - Loading 100,000 single requests took 855 s on a busy machine.
 - A mistaken change to more members, which they all hold, cannot be taken back with three `--gone`.
 - `fleet status` and dossiers of rollouts that 0.8.0 made with regions were not tried.

@@ -112,9 +112,11 @@ class Referee:
         models = self._goal.models
         try:
             built = replace(candidate.build(), signed=self._goal.signed)
-            protocol = polish(built, models, self._polish_seconds(candidate))
-            messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
-            source = written(protocol, reckoned)
+            for seconds in self._polish_seconds(candidate), 0:  # Polish may make it a text that was rejected.
+                protocol = polish(built, models, seconds)
+                messages, steps = reckoned = cost(protocol, max(models, key=lambda model: model.f))
+                if (source := written(protocol, reckoned)) not in self._rejected:
+                    break
             form = canonical(parse(source, models[0], may_be_signed=self._goal.signed))
             if steps is None or source in self._rejected or any(floodable(protocol, one) for one in models):
                 return False
