@@ -28,6 +28,9 @@ class Bug(NamedTuple):
         return any(self.symptom in breach for breach in finding.breaches)
 
 
+_NO_MILESTONE = "ledger/storage/volume.py", "self.log.last < milestone.position", "False"
+"""The note beside a folder outlasts these power losses, so the ledger would wait for the lost records."""
+
 IN_THE_LEDGER = {
     "acknowledging at 2": Bug(
         "ledger/leadership.py",
@@ -44,6 +47,7 @@ IN_THE_LEDGER = {
         "power-loss",
         2,
         "was acknowledged",
+        guard=_NO_MILESTONE,
     ),
     "trusting a second sync": Bug(
         "ledger/storage/segments.py",
@@ -52,6 +56,7 @@ IN_THE_LEDGER = {
         "failed-syncs",
         2,
         "was acknowledged",
+        guard=_NO_MILESTONE,
     ),
     "voting before recovery": Bug(
         "ledger/machine/member.py",
